@@ -27,6 +27,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Compaction apart from snapshots](compaction.md)
 - [A catalog for idle databases](catalog.md)
 - [Transactions larger than memory](large-transactions.md)
+- [A history of every commit](history.md)
+- [The archive](archive.md)
 - [The write budget and the memory bound](write-budget.md)
 - [One plan for a node's memory](memory-plan.md)
 - [Pacing by demand](pacing.md)

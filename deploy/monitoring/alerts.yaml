@@ -48,6 +48,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Checkpoints of {{ $labels.instance }} are behind, so a takeover would take longer."
+      - alert: FlotillaArchiveBehind
+        expr: flotilla_warning{cause="archive_behind"} == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive lacks changes of {{ $labels.instance }}, which the loss of the main bucket would lose."
       - alert: FlotillaDeletionsBehind
         expr: flotilla_warning{cause="deletions_behind"} == 1
         for: 10m

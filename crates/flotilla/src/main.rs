@@ -27,10 +27,14 @@ enum Command {
     Node(Box<node::NodeArguments>),
     #[command(flatten)]
     Client(commands::ClientCommand),
-    /// Export a database from the bucket alone, without a node
+    /// Export a database from the bucket or an archive alone, without a node
     Export(commands::BucketExportArguments),
-    /// Check a bucket's references and checksums, without a node
+    /// Check the references and checksums of a bucket or an archive, without a node
     Verify(commands::BucketArguments),
+    /// List the databases in a bucket or an archive, without a node
+    List(commands::BucketArguments),
+    /// Rebuild a cluster from its archive, in a new prefix
+    Restore(commands::RecoveryArguments),
     /// Report or give up the records that damaged objects held, so that their shards serve again
     Repair(commands::RepairArguments),
     /// Print a shell's completion script
@@ -54,6 +58,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Client(command) => commands::run_client_command(command),
         Command::Export(arguments) => commands::export_from_bucket(&arguments),
         Command::Verify(arguments) => commands::verify_bucket(&arguments),
+        Command::List(arguments) => commands::list_bucket(&arguments),
+        Command::Restore(arguments) => commands::recover_cluster(&arguments),
         Command::Repair(arguments) => commands::repair_bucket(&arguments),
         Command::Completions { shell } => commands::print_completions(shell, Arguments::command()),
         Command::TestStore(arguments) => dev::run_test_store(arguments),

@@ -4,9 +4,18 @@ use std::ffi::OsString;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use flotilla_format::archive::ARCHIVE_PREFIX;
 use flotilla_store::{
     LogBucketSettings, S3Credentials, S3Settings, StoreBackends, StoreUrl, create_s3_backends,
 };
+
+const STORE_VARIABLES: [&str; 3] =
+    ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
+const ARCHIVE_VARIABLES: [&str; 3] = [
+    "FLOTILLA_ARCHIVE_ACCESS_KEY_ID",
+    "FLOTILLA_ARCHIVE_SECRET_ACCESS_KEY",
+    "FLOTILLA_ARCHIVE_SESSION_TOKEN",
+];
 
 /// Returns the value of an environment variable. An empty value counts as unset.
 pub fn read_variable(name: &str) -> Option<String> {
@@ -23,7 +32,7 @@ fn read_endpoint() -> Option<String> {
 pub struct StoreArguments {
     /// Location of the cluster. The parameters ?endpoint=URL&region=NAME override the environment
     #[arg(long, value_name = "s3://BUCKET/PREFIX")]
-    store: String,
+    pub store: String,
 
     /// A bucket for the log, with the parameters of --store and &zone=NAME. Give it three times to survive
     /// the loss of a zone, or once for a fast log beside a slow --store. Commands other than `node` need
@@ -39,7 +48,7 @@ pub struct StoreArguments {
 impl StoreArguments {
     /// Returns the clients of the main bucket, and the means to reach the log buckets. Sends no request.
     pub fn connect_stores(&self) -> Result<(StoreBackends, LogBucketSettings)> {
-        let settings = read_settings(self.instance_credentials)?;
+        let settings = read_settings(self.instance_credentials, STORE_VARIABLES)?;
         let backends = create_s3_backends(&self.store, &settings)?;
         let urls = self.log_store.iter().map(|text| text.parse().context("cannot use --log-store"));
         let urls: Vec<StoreUrl> = urls.collect::<Result<_>>()?;
@@ -66,19 +75,47 @@ impl StoreArguments {
         ))
     }
 
-    /// Names the main bucket in a message.
+    /// Returns the clients of the archive at `url`. Sends no request.
+    pub fn connect_archive(&self, url: &str) -> Result<StoreBackends> {
+        connect_archive(url, self.instance_credentials)
+    }
+
     pub fn describe_store(&self) -> String {
-        let Ok(url) = self.store.parse::<StoreUrl>() else { return "an invalid URL".to_owned() };
-        let (name, endpoint) = (url.get_name(), url.endpoint.or_else(read_endpoint));
-        // The part before an `@` could be a password.
-        match endpoint.as_deref().and_then(|endpoint| endpoint.rsplit('@').next()) {
-            Some(endpoint) => format!("{name} at the endpoint {endpoint}"),
-            None => format!("{name} on AWS (AWS_ENDPOINT_URL is not set)"),
-        }
+        describe_store(&self.store)
     }
 }
 
-fn read_settings(uses_instance_credentials: bool) -> Result<S3Settings> {
+/// Returns the clients of the main bucket at `url`. Sends no request.
+pub fn connect_store(url: &str, uses_instance_credentials: bool) -> Result<StoreBackends> {
+    Ok(create_s3_backends(url, &read_settings(uses_instance_credentials, STORE_VARIABLES)?)?)
+}
+
+/// An archive has credentials of its own if `ARCHIVE_VARIABLES` name any.
+pub fn connect_archive(url: &str, uses_instance_credentials: bool) -> Result<StoreBackends> {
+    let settings = match ARCHIVE_VARIABLES.iter().any(|name| read_variable(name).is_some()) {
+        true => read_settings(false, ARCHIVE_VARIABLES)?,
+        false => read_settings(uses_instance_credentials, STORE_VARIABLES)?,
+    };
+    let mut url: StoreUrl = url.parse()?;
+    url.prefix += ARCHIVE_PREFIX;
+    Ok(create_s3_backends(&url.to_string(), &settings)?)
+}
+
+/// Names a store in a message.
+pub fn describe_store(url: &str) -> String {
+    let Ok(url) = url.parse::<StoreUrl>() else { return "an invalid URL".to_owned() };
+    let (name, endpoint) = (url.get_name(), url.endpoint.or_else(read_endpoint));
+    // The part before an `@` could be a password.
+    match endpoint.as_deref().and_then(|endpoint| endpoint.rsplit('@').next()) {
+        Some(endpoint) => format!("{name} at the endpoint {endpoint}"),
+        None => format!("{name} on AWS (AWS_ENDPOINT_URL is not set)"),
+    }
+}
+
+fn read_settings(
+    uses_instance_credentials: bool,
+    [key_id, secret_key, token]: [&str; 3],
+) -> Result<S3Settings> {
     let require_variable = |name| {
         read_variable(name).with_context(|| {
             format!(
@@ -95,9 +132,9 @@ fn read_settings(uses_instance_credentials: bool) -> Result<S3Settings> {
         }
     } else {
         S3Credentials::Static {
-            access_key_id: require_variable("AWS_ACCESS_KEY_ID")?,
-            secret_access_key: require_variable("AWS_SECRET_ACCESS_KEY")?,
-            session_token: read_variable("AWS_SESSION_TOKEN"),
+            access_key_id: require_variable(key_id)?,
+            secret_access_key: require_variable(secret_key)?,
+            session_token: read_variable(token),
         }
     };
     let endpoint = read_endpoint();

@@ -8,6 +8,7 @@ use flotilla_log::{Log, LogConfig};
 use flotilla_pages::{CacheConfig, CacheDevice, PageStore};
 use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
+use flotilla_shard::archive::Archiver;
 use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
 use flotilla_store::{LogBuckets, Store, StoreBackends, TrafficClass};
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct NodeServices {
     pub runtime: Runtime,
     pub store: StoreBackends,
+    pub archive: Option<StoreBackends>,
     pub log_buckets: Option<Arc<LogBuckets>>,
     pub transport: Arc<dyn Transport>,
     pub cache_device: Arc<dyn CacheDevice>,
@@ -41,6 +43,7 @@ pub struct Node {
     pub(crate) context: Arc<ShardContext>,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) shards: Arc<OwnedShards>,
+    pub(crate) archiver: Option<Arc<Archiver>>,
     pub(crate) engine: Arc<Engine>,
     pub(crate) ownership: Ownership,
     pub(crate) balancer: Arc<Balancer>,
@@ -63,6 +66,7 @@ impl Node {
             eager_repeat_count: config.eager_repeat_count,
             read_lease: config.read_lease,
             segment_period: config.segment_period,
+            has_archive: services.archive.is_some(),
             has_history: !config.history_retention.is_zero(),
             max_unsegmented_bytes: config.max_backlog_bytes / 6,
         };
@@ -99,6 +103,16 @@ impl Node {
         let shard_count = services.cluster.shard_count;
         let cluster = Cluster::start(cluster_services, &config.peer_address, shard_count);
         let shards = OwnedShards::start(context.clone());
+        let archiver = services.archive.map(|backends| {
+            let archive = Store::new(runtime.clone(), &backends);
+            Archiver::start(
+                context.clone(),
+                shards.clone(),
+                archive,
+                config.segment_period,
+                &config.peer_address,
+            )
+        });
         let engine = Engine::start(runtime.clone(), config.get_engine_config());
         let executor = Executor::new(context.clone(), engine.clone(), &config);
         let router =
@@ -110,6 +124,7 @@ impl Node {
             shard_count,
             cluster,
             shards,
+            archiver,
             engine,
             balancer,
             executor,

@@ -10,6 +10,8 @@ use crate::Node;
 
 /// Background work is behind after this many snapshot periods. It normally finishes within one.
 const MAX_LAG_PERIODS: u32 = 3;
+/// The archive is normally about five segment periods behind.
+const MAX_ARCHIVE_LAG_PERIODS: u32 = 30;
 
 #[derive(Default)]
 pub(crate) struct WarningMonitor {
@@ -44,6 +46,8 @@ impl Node {
             self.context.store.get_log_buckets().map(|known| known.list_current_buckets());
         let has_failed_log_bucket =
             log_buckets.iter().flatten().any(|bucket| bucket.get_state() != LogBucketState::Up);
+        let archive_lag = self.archiver.as_ref().map(|archiver| archiver.get_lag());
+        archive_lag.inspect(|lag| metrics::gauge!("flotilla_archive_lag_seconds").set(*lag));
         let previous_causes = std::mem::take(&mut monitor.causes);
         for (cause, is_active) in [
             ("requests_stalled", self.cluster.is_impaired()),
@@ -52,6 +56,10 @@ impl Node {
             ("log_bucket_down", has_failed_log_bucket),
             ("slow_node", self.cluster.own.is_slow()),
             ("checkpoints_behind", is_overdue(monitor.checkpoint_target.1)),
+            (
+                "archive_behind",
+                archive_lag > Some(MAX_ARCHIVE_LAG_PERIODS * self.config.segment_period),
+            ),
             ("deletions_behind", monitor.deletion_backlog_start_time.is_some_and(is_overdue)),
         ] {
             metrics::gauge!("flotilla_warning", "cause" => cause).set(u8::from(is_active));

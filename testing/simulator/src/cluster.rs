@@ -40,6 +40,7 @@ pub struct ClusterConfig {
     pub workload: WorkloadConfig,
     /// The numbers of the first log buckets. `None` if the run never has any.
     pub log_bucket_numbers: Option<Vec<usize>>,
+    pub has_archive: bool,
 }
 
 impl ClusterConfig {
@@ -52,7 +53,14 @@ impl ClusterConfig {
         };
         let node =
             NodeConfig { history_retention: Duration::ZERO, ..NodeConfig::new(String::new()) };
-        Self { machine_count, shard_count, node, workload, log_bucket_numbers: None }
+        Self {
+            machine_count,
+            shard_count,
+            node,
+            workload,
+            log_bucket_numbers: None,
+            has_archive: false,
+        }
     }
 
     pub fn with_zones(self) -> Self {
@@ -85,6 +93,7 @@ impl Cluster {
         tracing::info!("{config:?}");
         let (store, network): (Arc<Store>, Arc<Network>) = Default::default();
         store.log_buckets.lock().configured_numbers = config.log_bucket_numbers.clone();
+        store.log_buckets.lock().has_archive = config.has_archive;
         let create_machine = |index| {
             let node_config = config.node.clone();
             Machine::new(index, node_config, config.shard_count, store.clone(), network.clone())

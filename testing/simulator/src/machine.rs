@@ -171,6 +171,7 @@ impl Machine {
         let services = NodeServices {
             runtime: process.runtime.clone(),
             store,
+            archive: self.store.connect_archive(self.index, process.id),
             log_buckets,
             transport: self.network.connect(self.index, process.id),
             cache_device: self.disk.clone(),

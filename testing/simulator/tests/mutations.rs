@@ -104,6 +104,12 @@ define_mutation_tests! {
         SweepRetainedPacks in RestoresUnderFaults violates P1Durability,
     expiring_shared_packs_is_caught:
         ExpireSharedPacks in RestoresUnderFaults violates P1Durability,
+    archiving_a_base_without_its_packs_is_caught:
+        ArchiveBaseWithoutPacks in ArchiveUnderFaults violates P1Durability,
+    expiring_archived_packs_early_is_caught:
+        ExpireArchivedPacks in ArchiveUnderFaults violates P1Durability,
+    recovering_revoked_tokens_is_caught:
+        RecoverRevokedTokens in ArchiveUnderFaults violates P1Durability,
     repairing_a_live_shard_is_caught:
         RepairLiveShard in RepairedObjects violates P1Durability,
     applying_a_snapshot_over_a_large_commit_is_caught:

@@ -25,11 +25,18 @@ Environment:
   AWS_ENDPOINT_URL       Endpoint of the store; AWS_ENDPOINT_URL_S3 overrides it [default: AWS]
   AWS_REGION             [default: AWS_DEFAULT_REGION, or us-east-1]
   AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN
+  FLOTILLA_ARCHIVE_ACCESS_KEY_ID, FLOTILLA_ARCHIVE_SECRET_ACCESS_KEY, FLOTILLA_ARCHIVE_SESSION_TOKEN
+                         Credentials of --archive [default: those of the store]
 
 The first node initializes an empty prefix. SIGTERM or SIGINT drains the node. A second signal ends it at once.")]
 pub struct NodeArguments {
     #[command(flatten)]
     pub stores: StoreArguments,
+
+    /// A second store, with the parameters of --store, that gets every change within seconds; `flotilla restore`
+    /// rebuilds the cluster from it. Give all nodes the same one
+    #[arg(long, value_name = "s3://BUCKET/PREFIX", help_heading = "History")]
+    pub archive: Option<String>,
 
     /// Zone of this node. It reads logs from the --log-store of that zone first
     #[arg(long, value_name = "NAME", value_parser = parse_zone)]

@@ -1,5 +1,6 @@
 //! The `node` command: checks the settings, opens the cluster, and starts the supervisor.
 
+mod archive;
 mod arguments;
 mod cache_device;
 mod cache_file;
@@ -99,6 +100,7 @@ async fn serve_node(
     let descriptor_limit = reserve_descriptors();
     let exporter = MetricsExporter::install(runtime)?;
     let (store, mut log_settings) = arguments.stores.connect_stores()?;
+    let archive = archive::connect_archive(arguments)?;
     let log_store_count = log_settings.urls.len();
     ensure!(
         matches!(log_store_count, 0 | 1 | 3),
@@ -138,6 +140,7 @@ async fn serve_node(
     let Some(log_buckets) = drain_request.run_until_cancelled(opening).await.transpose()? else {
         return Ok(());
     };
+    archive::check_archive(runtime, &store, archive.as_ref()).await?;
     let authenticator =
         Authenticator::new(secrets.admin_tokens, &secrets.token_secrets, &cluster, external_keys);
     let max_issuer_skew = authenticator.get_max_issuer_skew().unwrap_or_default();
@@ -178,6 +181,7 @@ async fn serve_node(
         services: NodeServices {
             runtime: runtime.clone(),
             store,
+            archive,
             log_buckets: Some(log_buckets),
             transport: transport.clone(),
             cache_device: Arc::new(cache_device::CacheFile::new(cache_file)?),

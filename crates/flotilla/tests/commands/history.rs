@@ -10,13 +10,13 @@ use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Harness, format_items_sql, query_file};
 
-const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
+pub const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
 
-fn get_timestamp() -> Timestamp {
+pub fn get_timestamp() -> Timestamp {
     Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64)
 }
 
-async fn create_items(harness: &Harness, name: &str, row_count: u32) {
+pub async fn create_items(harness: &Harness, name: &str, row_count: u32) {
     harness.run_command(&format!("db create {name}")).await.expect_success();
     harness
         .run_with_input(&format!("shell {name}"), format_items_sql(row_count))
@@ -24,7 +24,7 @@ async fn create_items(harness: &Harness, name: &str, row_count: u32) {
         .expect_success();
 }
 
-async fn create_token_client(client: &Client, name: &str) -> Client {
+pub async fn create_token_client(client: &Client, name: &str) -> Client {
     let response = client
         .post_json(&format!("/v1/namespaces/{name}/tokens"), &json!({"access": "rw"}))
         .await
@@ -32,7 +32,7 @@ async fn create_token_client(client: &Client, name: &str) -> Client {
     client.with_token(response.parse_json().unwrap()["token"].as_str())
 }
 
-async fn get_query_status(client: &Client, name: &str) -> u16 {
+pub async fn get_query_status(client: &Client, name: &str) -> u16 {
     client
         .send_pipeline(name, &json!({"requests": [build_execute_request("SELECT 1")]}))
         .await

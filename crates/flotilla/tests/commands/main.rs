@@ -1,6 +1,7 @@
 //! Tests of the command line against a cluster of real processes.
 
 mod admin;
+mod archive;
 mod bucket;
 mod bucket_beside_writes;
 mod check;

@@ -80,6 +80,12 @@ pub enum Mutation {
     SweepRetainedPacks,
     /// The expiry of a step also deletes the packs that the next step needs.
     ExpireSharedPacks,
+    /// An archived base names packs that were not copied.
+    ArchiveBaseWithoutPacks,
+    /// The archive deletes a pack once its last base does without it.
+    ExpireArchivedPacks,
+    /// A recovery at a time has the token settings of that time.
+    RecoverRevokedTokens,
     /// A repair replaces the manifest of an owner that is not sealed.
     RepairLiveShard,
     /// A snapshot that began before a large commit replaces that commit's layers.

@@ -1,5 +1,6 @@
 //! The formats of all stored objects. `docs/storage-format.md` describes them.
 
+pub mod archive;
 mod catalog;
 mod compression;
 mod counters;

@@ -469,6 +469,16 @@ fn records_that_version_4_has_added_match_their_golden_files() {
             Change::Configure { settings: DatabaseSettings { restrictions, ..SETTINGS } },
         ),
         (
+            "record-undelete",
+            Change::Undelete {
+                settings: SETTINGS,
+                created_at_ms: 1,
+                page_size: PAGE_SIZE,
+                page_count: 7,
+                layers: layers.clone(),
+            },
+        ),
+        (
             "record-replace",
             Change::Replace {
                 transaction_id: 2,
@@ -480,5 +490,95 @@ fn records_that_version_4_has_added_match_their_golden_files() {
     ] {
         let record = Record { change, ..create_records().remove(0) };
         assert_eq!(Record::decode(&read_golden_file(name, 4, &record.encode())), Ok(record));
+    }
+}
+
+fn create_history() -> (Manifest, HistoryStep) {
+    let mut manifest = create_manifest();
+    let DatabaseEntry { name, metadata, transaction_id, page_size, page_count, .. } =
+        manifest.databases[0].clone();
+    let (sequence, unix_time_ms, is_reversal) = (Sequence(9), 40, false);
+    let deletions = vec![DeletionEvent {
+        name,
+        sequence,
+        unix_time_ms,
+        is_reversal,
+        metadata,
+        transaction_id,
+        page_size,
+        page_count,
+    }];
+    let mut steps = HistoryIndex::default();
+    let reference =
+        steps.push_reference(50, StepLocation { pack: PACK, last_sequence: Sequence(10) });
+    let step = HistoryStep {
+        previous: steps.clone(),
+        checkpoint: manifest.checkpoint,
+        databases: manifest.databases.clone(),
+        catalog: Catalog::default(),
+        logs: vec![(INCARNATION, Sequence(12))],
+        lost: LostRecords::default(),
+        packs: vec![PACK],
+        deletions: deletions.clone(),
+    };
+    manifest.history = ShardHistory {
+        start_time_ms: 20,
+        sweep_time_ms: 30,
+        steps,
+        deletion_steps: vec![reference],
+        deletions,
+    };
+    (manifest, step)
+}
+
+#[test]
+fn objects_of_the_history_and_the_archive_match_their_golden_files() {
+    use flotilla_format::archive::*;
+    let (manifest, step) = create_history();
+    check_golden_file("manifest-with-history", 4, manifest);
+    check_golden_file("history-step", 4, step);
+    let mut history = LogHistory::default();
+    history.0.push_reference(50, 0xbeef);
+    let list = SegmentList {
+        previous: history.0.clone(),
+        segments: vec![SegmentRef { id: 1, index_length: 30 }],
+        blobs: vec![BlobRef { incarnation: INCARNATION, id: 2, part_count: 3 }],
+        last_sequences: [(ShardId(5), Sequence(11))].into(),
+    };
+    check_golden_file("segment-list", 4, list);
+    check_golden_file("log-history", 4, history);
+    check_golden_file("timeline", 4, TimelineId(7));
+    check_golden_file(
+        "archive-base",
+        4,
+        ArchiveBase { manifest: create_manifest(), unused_packs: vec![PACK] },
+    );
+    check_golden_file(
+        "archive-chunk",
+        4,
+        ArchiveChunk(vec![(Sequence(11), Bytes::from_static(b"record"))]),
+    );
+    check_golden_file("archive-progress", 4, ArchiveProgress(vec![(ShardId(5), 50)]));
+    check_golden_file(
+        "recovery",
+        4,
+        RecoveryMarker { timeline: TimelineId(7), time_ms: None, complete_time_ms: Some(50) },
+    );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn changed_history_objects_are_refused_or_survive_encoding(offset: usize, byte: u8) {
+        fn check_object<T: StoredFormat + PartialEq>(value: T, offset: usize, byte: u8) -> bool {
+            let mut bytes = value.encode().to_vec();
+            let offset = offset % bytes.len();
+            bytes[offset] = byte;
+            repair_checksum(&mut bytes);
+            T::decode(&bytes).map_or(true, |changed| T::decode(&changed.encode()).is_ok_and(|copy| copy == changed))
+        }
+        let (manifest, step) = create_history();
+        prop_assert!(check_object(manifest, offset, byte) && check_object(step, offset, byte));
     }
 }

@@ -1,5 +1,6 @@
 //! An incarnation's log: group commit, segments, read confirmation, sealing and recovery.
 
+mod archive_buffer;
 mod batcher;
 mod blobs;
 mod confirmation;

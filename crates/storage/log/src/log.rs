@@ -10,6 +10,7 @@ use flotilla_store::{Store, SwapOutcome, TrafficClass};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use crate::archive_buffer::ArchiveBuffer;
 use crate::batcher::{Batcher, SLOT_WINDOW};
 use crate::confirmation::Confirmations;
 use crate::locations::Locations;
@@ -28,6 +29,8 @@ pub struct LogConfig {
     pub max_unsegmented_bytes: u64,
     /// Whether segments have every entry, and retire to the log's history instead of being deleted.
     pub has_history: bool,
+    /// Whether each segment period keeps its entries for `Log::take_buffered_entries`.
+    pub has_archive: bool,
 }
 
 pub(crate) struct LogState {
@@ -64,6 +67,7 @@ pub struct Log {
     pub(crate) buckets: BucketSet,
     pub(crate) state: Mutex<LogState>,
     pub(crate) retention: Mutex<Retention>,
+    pub(crate) archive_buffer: Mutex<ArchiveBuffer>,
     pub(crate) confirmations: Confirmations,
     pub(crate) durable_lsn: AtomicU64,
     pub(crate) checkpointed_lsn: AtomicU64,
@@ -115,6 +119,7 @@ impl Log {
             log_store,
             buckets,
             retention: Mutex::default(),
+            archive_buffer: Mutex::default(),
             confirmations: Confirmations::default(),
             durable_lsn: AtomicU64::new(0),
             checkpointed_lsn: AtomicU64::new(0),

@@ -127,6 +127,7 @@ impl Log {
             timer = self.runtime.sleep(self.config.segment_period);
             self.delete_segmented_slots(&record.value);
             if deferred_count < MAX_DEFERRED_PERIOD_COUNT
+                && !self.config.has_archive
                 && !self.is_publication_due(&record.value, &published)
             {
                 deferred_count += 1;
@@ -178,6 +179,9 @@ impl Log {
             let entries = std::mem::take(&mut state.unsegmented);
             (entries, state.batcher.get_durable_lsn(), state.batcher.get_first_pending_slot())
         };
+        if self.config.has_archive {
+            self.buffer_for_archive(&entries, segmented_lsn);
+        }
         let size: usize = entries.iter().map(LogEntry::get_size).sum();
         let lsns = record.value.segmented_lsn + 1..=segmented_lsn;
         let upload = OptionFuture::from((size > 0).then(|| self.write_group(store, lsns, entries)));

@@ -1,6 +1,7 @@
 //! The shards that one incarnation owns: commits, snapshots, claims and garbage collection.
 
 mod activity;
+pub mod archive;
 mod backlog;
 mod capacity;
 mod catalog;

@@ -10,7 +10,7 @@ use flotilla_format::{
     Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, DeletionEvent, Epoch, FormatError, Lsn,
     Manifest, PackId, Sequence, StoredFormat,
 };
-use flotilla_pages::{Layers, PackWriter, Version};
+use flotilla_pages::{Layers, PackSet, PackWriter, Version};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{PutCondition, PutOutcome, StoredObject, Versioned};
@@ -232,7 +232,7 @@ impl Shard {
         };
         let (mut manifest, results) = self.run_in_foreground(supersede_entries).await;
         results.apply_to_manifest(&mut manifest);
-        manifest.pack_sizes = self.list_pack_sizes(&manifest);
+        manifest.pack_sizes = list_pack_sizes(&self.packs, &manifest);
         self.advance_history(&stored.manifest, &mut manifest.history);
         (manifest.version, manifest.epoch) = (stored.manifest.version + 1, self.epoch);
         manifest.owner = Some(self.context.incarnation);
@@ -260,23 +260,6 @@ impl Shard {
         // The replaced pages and layers are freed here, in the background.
         drop(self.run_in_foreground(apply).await);
         self.snapshot_count.fetch_add(1, Ordering::Relaxed);
-    }
-
-    /// `manifest` already lists the packs of its receipt files.
-    fn list_pack_sizes(&self, manifest: &Manifest) -> Vec<(PackId, u32)> {
-        let files = manifest.receipt_files.iter();
-        let receipt_packs: BTreeSet<_> =
-            files.flat_map(|file| [file.pack, file.get_index_copy()]).collect();
-        let mut sizes = BTreeMap::from_iter(manifest.pack_sizes.iter().copied());
-        sizes.retain(|id, _| receipt_packs.contains(id));
-        let Catalog { blocks, live_bytes, .. } = &manifest.catalog;
-        let idle_packs = live_bytes.keys().filter(|_| !is_mutated(Mutation::CollectIdlePacks));
-        let layers = manifest.databases.iter().flat_map(|entry| &entry.layers);
-        let packs = layers.map(|layer| &layer.pack).chain(blocks.iter().map(|block| &block.pack));
-        for &pack in packs.chain(idle_packs) {
-            sizes.entry(pack).or_insert_with(|| self.packs.get_pack_size(pack));
-        }
-        sizes.into_iter().collect()
     }
 
     /// Lets the next write replace `object` if that is a missing, corrupt or outdated manifest, and never returns
@@ -369,6 +352,23 @@ impl Shard {
         state.contents.receipts.apply_cut(&cut.receipts);
         (previous_versions, state.contents.backlog.remove_records(cut.sequence))
     }
+}
+
+/// `manifest` already lists the packs of its receipt files.
+pub(crate) fn list_pack_sizes(pack_set: &PackSet, manifest: &Manifest) -> Vec<(PackId, u32)> {
+    let files = manifest.receipt_files.iter();
+    let receipt_packs: BTreeSet<_> =
+        files.flat_map(|file| [file.pack, file.get_index_copy()]).collect();
+    let mut sizes = BTreeMap::from_iter(manifest.pack_sizes.iter().copied());
+    sizes.retain(|id, _| receipt_packs.contains(id));
+    let Catalog { blocks, live_bytes, .. } = &manifest.catalog;
+    let idle_packs = live_bytes.keys().filter(|_| !is_mutated(Mutation::CollectIdlePacks));
+    let layers = manifest.databases.iter().flat_map(|entry| &entry.layers);
+    let packs = layers.map(|layer| &layer.pack).chain(blocks.iter().map(|block| &block.pack));
+    for &pack in packs.chain(idle_packs) {
+        sizes.entry(pack).or_insert_with(|| pack_set.get_pack_size(pack));
+    }
+    sizes.into_iter().collect()
 }
 
 /// Returns the layers of each database of `cut`. Those of an unchanged one are the same allocation.

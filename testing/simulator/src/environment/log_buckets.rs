@@ -3,18 +3,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flotilla_store::{ConnectionCheck, LogBucketSettings, StoreBackend, StoreConnector, StoreUrl};
+use flotilla_store::{
+    ConnectionCheck, LogBucketSettings, StoreBackend, StoreBackends, StoreConnector, StoreUrl,
+};
 
 use super::Store;
 use crate::executor::ProcessId;
 
 /// Machines and log buckets are in the zone of their number modulo this.
 pub const ZONE_COUNT: usize = 3;
+/// The archive is a further bucket, which no fault destroys.
+pub const ARCHIVE_BUCKET: usize = 900;
 
 #[derive(Default)]
 pub struct LogBucketStates {
     /// The buckets that a node names when its process starts. `None` in a run that never has any.
     pub configured_numbers: Option<Vec<usize>>,
+    /// Whether a node names `ARCHIVE_BUCKET` when its process starts.
+    pub has_archive: bool,
     pub(super) restart_counts: BTreeMap<usize, u64>,
 }
 
@@ -46,6 +52,25 @@ impl StoreConnector for Connector {
 }
 
 impl Store {
+    pub fn connect_other_bucket(
+        self: &Arc<Self>,
+        machine: usize,
+        process: ProcessId,
+        bucket: usize,
+    ) -> StoreBackends {
+        let client = self.connect_bucket(machine, process, Some(bucket), None);
+        StoreBackends { log: client.clone(), background: client }
+    }
+
+    pub fn connect_archive(
+        self: &Arc<Self>,
+        machine: usize,
+        process: ProcessId,
+    ) -> Option<StoreBackends> {
+        let has_archive = self.log_buckets.lock().has_archive;
+        has_archive.then(|| self.connect_other_bucket(machine, process, ARCHIVE_BUCKET))
+    }
+
     /// Returns `None` in a run without log buckets.
     pub fn create_log_bucket_settings(
         self: &Arc<Self>,

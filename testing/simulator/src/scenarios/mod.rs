@@ -59,6 +59,10 @@ pub enum Scenario {
     HistoryExpiry,
     /// Takeovers and restores after 1,500 snapshots.
     LongHistory,
+    /// Recoveries from an archive that was written under random faults.
+    ArchiveUnderFaults,
+    /// An outage of the archive, and then the loss of the main bucket under load.
+    BucketLoss,
     /// One log bucket has the only copy of a batch, and is destroyed.
     SingleBatchCopy,
     /// The same for a blob.
@@ -462,6 +466,8 @@ impl Scenario {
             Self::RestoresUnderZoneFaults => history::run_restores_under_faults(true).await,
             Self::HistoryExpiry => history::run_history_expiry().await,
             Self::LongHistory => history::run_long_history().await,
+            Self::ArchiveUnderFaults => history::archive::run_archive_under_faults().await,
+            Self::BucketLoss => history::archive::run_bucket_loss().await,
             Self::SingleBatchCopy => {
                 zone_rules::run_single_copy(OperationKind::Write, "log/").await
             }

@@ -17,6 +17,7 @@ pub async fn run_dropped_retention_guard() -> Result<(), Failure> {
     let cluster = Cluster::new(ClusterConfig::new(1, 1, 1));
     let config = LogConfig {
         has_history: false,
+        has_archive: false,
         peer_address: String::new(),
         batch_interval: Duration::from_millis(3),
         eager_repeat_count: 1,

@@ -22,3 +22,14 @@ fn history_levels_off_and_frees_the_space_of_deleted_databases() {
 fn takeovers_manifests_and_restores_do_not_grow_with_the_history() {
     assert_seeds_pass(Scenario::LongHistory, 2);
 }
+
+#[test]
+fn cluster_is_recovered_from_an_archive_that_was_written_under_random_faults() {
+    let summary = assert_seeds_pass(Scenario::ArchiveUnderFaults, 150);
+    assert!(summary.coverage.get_count("archive.exact") >= 30);
+}
+
+#[test]
+fn archive_outage_delays_no_commit_and_bucket_loss_loses_at_most_ten_seconds() {
+    assert_seeds_pass(Scenario::BucketLoss, 4);
+}

@@ -1,27 +1,33 @@
 //! The commands that read the bucket itself. They need no node, and only `repair --yes` writes.
 
+mod archive;
 mod changes;
 mod download;
 mod export;
 mod layers;
+mod list;
 mod log_stores;
 mod node_records;
+mod recovery;
 mod repair;
 mod verify;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::ShardId;
 use flotilla_format::keys::CLUSTER_KEY;
+use flotilla_node::Timestamp;
 use flotilla_pages::{PageError, Version};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::inspect::{BucketReader, NameRange, ShardView};
-use flotilla_store::{LogBucketSettings, Store, StoreError};
+use flotilla_store::{LogBucketSettings, Store, StoreBackends, StoreError};
 use flotilla_system::SystemPlatform;
 
 pub use export::{BucketExportArguments, export_from_bucket};
+pub use list::list_bucket;
+pub use recovery::{RecoveryArguments, recover_cluster};
 pub use repair::{RepairArguments, repair_bucket};
 pub use verify::verify_bucket;
 
@@ -41,6 +47,10 @@ pub struct BucketArguments {
     #[command(flatten)]
     stores: StoreArguments,
 
+    /// If --store is an archive, read its state at this RFC 3339 time [default: the latest]
+    #[arg(long, value_name = "TIME")]
+    timestamp: Option<Timestamp>,
+
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -52,6 +62,7 @@ struct Bucket {
     reader: Arc<BucketReader>,
     /// Of the log buckets that the command does without.
     log_store_errors: Vec<String>,
+    is_archive: bool,
 }
 
 impl Bucket {
@@ -105,7 +116,13 @@ fn run_without_log_stores(
     platform.run_main(run_until_signal(async {
         let (backends, settings) = arguments.stores.connect_stores()?;
         let settings = LogBucketSettings { abandoned_names, ..settings };
-        let opening = open_bucket(Store::new(runtime.clone(), &backends), settings);
+        let archive = arguments.stores.connect_archive(&arguments.stores.store)?;
+        let opening = open_bucket(
+            Store::new(runtime.clone(), &backends),
+            settings,
+            archive,
+            arguments.timestamp,
+        );
         let bucket = runtime.run_on(Pool::Background, opening).await;
         command(
             bucket.with_context(|| format!("cannot read {}", arguments.stores.describe_store()))?,
@@ -114,20 +131,44 @@ fn run_without_log_stores(
     }))
 }
 
-async fn open_bucket(store: Store, settings: LogBucketSettings) -> Result<Bucket> {
+/// `archive` reaches the archive that the prefix of `store` may be.
+async fn open_bucket(
+    mut store: Store,
+    settings: LogBucketSettings,
+    archive: StoreBackends,
+    time: Option<Timestamp>,
+) -> Result<Bucket> {
     // A single request, so that a wrong endpoint or wrong credentials are reported at once.
-    match store.try_get(CLUSTER_KEY).await {
+    let cluster = store.try_get(CLUSTER_KEY).await;
+    let is_archive = cluster.is_err();
+    match cluster {
         Err(StoreError::NotFound) => {
-            bail!("it has no cluster: the object {CLUSTER_KEY:?} does not exist")
+            let runtime = store.get_runtime();
+            let Some(recovery) = archive::open_archive(runtime, &archive, time).await? else {
+                bail!("it has no cluster: the object {CLUSTER_KEY:?} does not exist")
+            };
+            match recovery.complete_time_ms {
+                Some(time_ms) => {
+                    eprintln!("This archive has every change before {}.", Timestamp(time_ms))
+                }
+                None => eprintln!("warning: this archive is not complete for any time yet"),
+            }
+            store = archive::create_view(runtime, &archive, recovery);
         }
-        result => result?,
+        result => {
+            result?;
+            ensure!(
+                time.is_none(),
+                "--timestamp needs an archive; `flotilla db export` reads a cluster's history"
+            );
+        }
     };
     let (store, log_store_errors) = open_log_stores(store, settings).await?;
     for error in &log_store_errors {
         eprintln!("warning: continuing without the log store {error}");
     }
     let reader = Arc::new(BucketReader::open(store.clone()).await?);
-    Ok(Bucket { runtime: store.get_runtime().clone(), store, reader, log_store_errors })
+    Ok(Bucket { runtime: store.get_runtime().clone(), store, reader, log_store_errors, is_archive })
 }
 
 /// Separates damage, as the inner error, from a failure to reach the store.

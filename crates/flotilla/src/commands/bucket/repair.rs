@@ -70,6 +70,10 @@ pub fn repair_bucket(arguments: &RepairArguments) -> Result<()> {
         arguments.abandon_log_store.iter().map(|url| Ok(url.parse::<StoreUrl>()?.get_name()));
     let abandoned_names: Vec<_> = names.collect::<Result<_>>()?;
     run_without_log_stores(&arguments.bucket, abandoned_names.clone(), async |bucket| {
+        anyhow::ensure!(
+            !bucket.is_archive,
+            "--store is an archive, which `repair` does not change"
+        );
         if !abandoned_names.is_empty() {
             let (store, names) = (bucket.store.clone(), abandoned_names.clone());
             bucket.run_read(async move { Ok(abandon_log_buckets(&store, &names).await) }).await??;

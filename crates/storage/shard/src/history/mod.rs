@@ -85,7 +85,7 @@ impl Shard {
         self.context.get_unix_time_ms().saturating_sub(claim_age.as_millis() as u64)
     }
 
-    fn create_step_search(&self, store: &Store) -> HistorySearch<HistoryStep> {
+    pub(crate) fn create_step_search(&self, store: &Store) -> HistorySearch<HistoryStep> {
         let id = self.id;
         HistorySearch::new(store.clone(), move |step: StepLocation| format_pack_key(id, step.pack))
     }

@@ -187,7 +187,7 @@ impl Shard {
     }
 
     /// Returns all records after `known_sequence` up to `last_sequence` that are not `lost`.
-    async fn read_log_range(
+    pub(crate) async fn read_log_range(
         &self,
         incarnation: IncarnationId,
         known_sequence: Sequence,

@@ -1,5 +1,6 @@
 //! Earlier states of databases, and the space that they take.
 
+pub mod archive;
 mod client;
 mod timeline;
 
@@ -44,9 +45,7 @@ async fn check_random_times(timelines: &[Timeline<'_>]) -> Result<(), String> {
     try_join_all(timelines.iter().map(check_timeline)).await.map(drop)
 }
 
-/// Beside the random faults and their load, clients write, restore, delete and undelete, and read earlier states. They
-/// read further ones after a restart with empty caches.
-pub async fn run_restores_under_faults(has_zones: bool) -> Result<(), Failure> {
+fn draw_history_config(has_zones: bool) -> ClusterConfig {
     let mut config = draw_cluster_config();
     config.node.history_retention = Duration::from_secs(choose_item(&[2, 8, 30, 86_400]));
     config.node.snapshot_period =
@@ -55,13 +54,22 @@ pub async fn run_restores_under_faults(has_zones: bool) -> Result<(), Failure> {
     (config.node.request_timeout, config.node.engine.statement_timeout) =
         (MINUTE, 24 * 60 * MINUTE);
     config.log_bucket_numbers = has_zones.then(draw_log_buckets);
-    let cluster = start_random_cluster(config).await?;
+    config
+}
+
+/// Beside the random faults and their load, clients write, restore, delete and undelete, and read earlier states. They
+/// read further ones after a restart with empty caches.
+pub async fn run_restores_under_faults(has_zones: bool) -> Result<(), Failure> {
+    let cluster = start_random_cluster(draw_history_config(has_zones)).await?;
     let result = read_history_under_faults(&cluster, has_zones).await;
     result.map_err(Failure::from_loss)?;
     cluster.verify().await
 }
 
-async fn read_history_under_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<(), String> {
+async fn change_under_faults(
+    cluster: &Rc<Cluster>,
+    has_zones: bool,
+) -> Result<Vec<Timeline<'_>>, String> {
     // The clients repeat each request until it succeeds.
     cluster.client_timeout.set(crate::cluster::DEFAULT_CLIENT_TIMEOUT);
     let timelines = create_timelines(cluster, TIMELINE_COUNT).await?;
@@ -93,6 +101,12 @@ async fn read_history_under_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Re
             .await;
     result?;
     samples.take().iter().try_for_each(|(timeline, sample)| timeline.check_sample(sample))?;
+    drop(samples);
+    Ok(timelines)
+}
+
+async fn read_history_under_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<(), String> {
+    let timelines = change_under_faults(cluster, has_zones).await?;
     check_random_times(&timelines).await?;
     cluster.wait_for_pending_operations().await;
     for machine in &cluster.machines {

@@ -190,7 +190,7 @@ impl<'a> Timeline<'a> {
         }
     }
 
-    fn is_expired(&self, time: Timestamp, now: Duration) -> bool {
+    pub fn is_expired(&self, time: Timestamp, now: Duration) -> bool {
         time <= convert_time(now.saturating_sub(self.client.cluster.config.node.history_retention))
     }
 
@@ -213,6 +213,30 @@ impl<'a> Timeline<'a> {
             retry_transient(async || self.client.export_file(Some(EarlierState::Time(time))).await)
                 .await;
         Sample { time, result, request_time, response_time: get_true_unix_time() }
+    }
+
+    /// Requires that `file`, or its absence, is the state at a time from `start_time` to `end_time`.
+    pub fn check_recovered_file(
+        &self,
+        file: Option<&Bytes>,
+        start_time: Timestamp,
+        end_time: Timestamp,
+    ) -> Result<(), String> {
+        if self.end_time.borrow().is_some_and(|time| end_time >= convert_time(time)) {
+            return Ok(());
+        }
+        let states = self.states.borrow();
+        let first_index =
+            states.iter().rposition(|state| convert_time(state.response_time) < start_time);
+        let mut allowed = states[first_index.unwrap_or(0)..]
+            .iter()
+            .take_while(|state| convert_time(state.request_time) <= end_time);
+        let is_allowed = allowed.any(|state| state.file.as_ref() == file)
+            || first_index.is_none() && file.is_none_or(Bytes::is_empty);
+        is_allowed.then_some(()).ok_or_else(|| {
+            let found = states.iter().position(|state| state.file.as_ref() == file);
+            format!("the recovered {} is state {found:?}, expected {first_index:?} or one up to {end_time}", self.client.name)
+        })
     }
 
     /// Call it once no change is in progress.

@@ -1,0 +1,184 @@
+//! Presents an archive as the bucket that a recovery would write, so that the commands of a bucket read it too.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use async_trait::async_trait;
+use bytes::Bytes;
+use flotilla_format::archive::TIMELINE_KEY;
+use flotilla_format::keys::{CLUSTER_KEY, MANIFEST_PREFIX, PACK_PREFIX};
+use flotilla_format::{ShardId, StoredFormat};
+use flotilla_node::Timestamp;
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_shard::archive::{Recovery, RecoveryError};
+use flotilla_store::{
+    ObjectEntry, ObjectVersion, PutCondition, Store, StoreBackend, StoreBackends, StoreError,
+    StoredObject,
+};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+
+/// The packs that have been folded from records.
+#[derive(Default)]
+struct MemoryBackend(Mutex<BTreeMap<String, Bytes>>);
+
+struct ArchiveView {
+    runtime: Runtime,
+    recovery: Arc<Recovery>,
+    archive: Arc<dyn StoreBackend>,
+    memory: Arc<MemoryBackend>,
+    /// Each is folded at its first read. `None` if that has failed.
+    manifests: Mutex<BTreeMap<ShardId, Shared<BoxFuture<'static, Option<Bytes>>>>>,
+}
+
+/// Returns `None` if `backends` reach no archive. Call it on `Pool::Background`.
+pub(super) async fn open_archive(
+    runtime: &Runtime,
+    backends: &StoreBackends,
+    time: Option<Timestamp>,
+) -> Result<Option<Arc<Recovery>>> {
+    let archive = Store::new(runtime.clone(), backends);
+    // A single request, so that a wrong endpoint or wrong credentials are reported at once.
+    match archive.try_get(TIMELINE_KEY).await {
+        Err(StoreError::NotFound) => return Ok(None),
+        result => result?,
+    };
+    let recovery = Recovery::open(archive, time.map(|time| time.0)).await?;
+    if let Some(time) = time {
+        let end_time = recovery
+            .complete_time_ms
+            .map(Timestamp)
+            .context("the archive is not complete for any time yet")?;
+        ensure!(
+            time <= end_time,
+            "the timestamp {time} is after {end_time}, up to which the archive is complete"
+        );
+    }
+    Ok(Some(recovery))
+}
+
+pub(super) fn describe_error(error: RecoveryError) -> anyhow::Error {
+    match error {
+        RecoveryError::TooEarly { start_time_ms } => {
+            anyhow!(
+                "the timestamp is before the start of the archive, which for one shard is {}",
+                Timestamp(start_time_ms)
+            )
+        }
+        error => error.into(),
+    }
+}
+
+pub(super) fn create_view(
+    runtime: &Runtime,
+    backends: &StoreBackends,
+    recovery: Arc<Recovery>,
+) -> Store {
+    let (memory, manifests) = Default::default();
+    let view = ArchiveView {
+        runtime: runtime.clone(),
+        recovery,
+        archive: backends.background.clone(),
+        memory,
+        manifests,
+    };
+    create_store(runtime, Arc::new(view))
+}
+
+fn create_store(runtime: &Runtime, backend: Arc<dyn StoreBackend>) -> Store {
+    Store::new(runtime.clone(), &StoreBackends { log: backend.clone(), background: backend })
+}
+
+fn select_range(
+    bytes: Option<Bytes>,
+    range: Option<Range<u64>>,
+) -> Result<StoredObject, StoreError> {
+    let bytes = bytes.ok_or(StoreError::NotFound)?;
+    let clamp = |offset: u64| bytes.len().min(offset as usize);
+    let bytes = range
+        .map_or_else(|| bytes.clone(), |range| bytes.slice(clamp(range.start)..clamp(range.end)));
+    Ok(StoredObject { bytes, version: ObjectVersion::default() })
+}
+
+impl ArchiveView {
+    fn fold_manifest(&self, shard: ShardId) -> Shared<BoxFuture<'static, Option<Bytes>>> {
+        let start_folding = || {
+            let (recovery, output) =
+                (self.recovery.clone(), create_store(&self.runtime, self.memory.clone()));
+            let folding = async move {
+                let result = recovery.fold_shard(shard, &output).await.map_err(describe_error);
+                let recovered =
+                    result.inspect_err(|error| eprintln!("error: shard {shard}: {error}")).ok()?;
+                if recovered.has_gap {
+                    eprintln!(
+                        "warning: a gap in the archive may leave shard {shard} at a state from before the timestamp"
+                    );
+                }
+                Some(recovered.manifest.encode())
+            };
+            self.runtime.run_on(Pool::Background, folding).boxed().shared()
+        };
+        self.manifests.lock().entry(shard).or_insert_with(start_folding).clone()
+    }
+}
+
+#[async_trait]
+impl StoreBackend for ArchiveView {
+    async fn put(&self, _: &str, _: Bytes, _: PutCondition) -> Result<ObjectVersion, StoreError> {
+        Err(StoreError::Misconfigured("an archive is read-only".to_owned()))
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
+        match key.strip_prefix(MANIFEST_PREFIX).and_then(|number| number.parse().ok()) {
+            Some(number) => select_range(self.fold_manifest(ShardId(number)).await, range),
+            None if key == CLUSTER_KEY => {
+                select_range(Some(self.recovery.cluster_bytes.clone()), range)
+            }
+            None => match self.memory.get(key, range.clone()).await {
+                Err(_) if key.starts_with(PACK_PREFIX) => self.archive.get(key, range).await,
+                result => result,
+            },
+        }
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
+        Ok([self.archive.list(prefix).await?, self.memory.list(prefix).await?].concat())
+    }
+
+    async fn delete(&self, _: &[String]) -> Result<(), StoreError> {
+        Err(StoreError::Misconfigured("an archive is read-only".to_owned()))
+    }
+}
+
+#[async_trait]
+impl StoreBackend for MemoryBackend {
+    async fn put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        _: PutCondition,
+    ) -> Result<ObjectVersion, StoreError> {
+        self.0.lock().insert(key.to_owned(), bytes);
+        Ok(ObjectVersion::default())
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
+        select_range(self.0.lock().get(key).cloned(), range)
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
+        let objects = self.0.lock();
+        let selected = objects.iter().filter(|(key, _)| key.starts_with(prefix));
+        Ok(selected
+            .map(|(key, bytes)| ObjectEntry { key: key.clone(), size: bytes.len() as u64 })
+            .collect())
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.0.lock().retain(|key, _| !keys.contains(key));
+        Ok(())
+    }
+}

@@ -1,0 +1,233 @@
+//! The archive, the commands that read it alone, and the recovery of a cluster.
+
+use anyhow::ensure;
+use flotilla_node::Timestamp;
+use flotilla_testkit::{CacheState, Cluster, ClusterConfig, STORE_PREFIX, wait_until};
+use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
+
+use crate::harness::{BINARY, Harness, STORE_CALLER, query_file};
+use crate::history::{
+    COUNT_ITEMS, create_items, create_token_client, get_query_status, get_timestamp,
+};
+
+/// The access key id by which the archive's store knows the nodes.
+const ARCHIVE_CALLER: &str = "archiver";
+
+/// A store of its own, without nodes.
+struct Archive {
+    harness: Harness,
+    url: String,
+}
+
+impl Archive {
+    async fn start() -> Self {
+        let harness = start_empty_store(ClusterConfig::new_small(BINARY, 0)).await;
+        let url = format_store_url(&harness);
+        Self { harness, url }
+    }
+
+    fn configure_cluster(&self, node_count: usize) -> ClusterConfig {
+        let mut config =
+            ClusterConfig::new_small(BINARY, node_count).with_node_flag("--archive", &self.url);
+        for name in ["FLOTILLA_ARCHIVE_ACCESS_KEY_ID", "FLOTILLA_ARCHIVE_SECRET_ACCESS_KEY"] {
+            config.node_environment.push((name.to_owned(), ARCHIVE_CALLER.to_owned()));
+        }
+        config
+    }
+
+    /// Waits until the archive has every earlier change.
+    async fn wait_until_complete(&self) {
+        let time = get_timestamp();
+        let check_archive = async || {
+            let stderr = self.harness.run_command("list --store STORE").await.stderr;
+            let end_time = stderr.trim().strip_prefix("This archive has every change before ");
+            let end_time =
+                end_time.and_then(|text| text.trim_end_matches('.').parse::<Timestamp>().ok());
+            ensure!(end_time > Some(time), "{stderr}");
+            Ok(())
+        };
+        wait_until("the archive is complete", check_archive).await.unwrap();
+    }
+
+    /// Returns a cluster with one node, and the output of the command.
+    async fn recover_cluster(&self, options: &str) -> (Harness, String) {
+        let target = start_empty_store(ClusterConfig::new_small(BINARY, 0)).await;
+        let output = target
+            .run_command(&format!("restore --from {} --store STORE{options}", self.url))
+            .await
+            .expect_success();
+        target.run_command("verify --store STORE").await.expect_success();
+        target.cluster.add_node().await.unwrap().wait_until_healthy().await.unwrap();
+        (target, output)
+    }
+}
+
+async fn start_empty_store(config: ClusterConfig) -> Harness {
+    Harness::new(Cluster::start_store(config).await.unwrap())
+}
+
+fn format_store_url(harness: &Harness) -> String {
+    let endpoint = harness.cluster.get_store_endpoint(STORE_CALLER);
+    format!("s3://{}/{STORE_PREFIX}?endpoint={}", endpoint.bucket, endpoint.url)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_is_recovered_with_its_ids_settings_and_valid_tokens() {
+    let archive = Archive::start().await;
+    let own_requests = Fault::new(FaultEffect::Hold).with_caller("node-0");
+    archive.harness.cluster.get_store().add_fault(own_requests).await.unwrap();
+    let source = Harness::new(Cluster::start(archive.configure_cluster(2)).await.unwrap());
+    let client = source.cluster.get_client(0);
+    create_items(&source, "shop", 12_000).await;
+    create_items(&source, "deleted", 3).await;
+    let revoked_token = source.run_command("token create shop").await.expect_success();
+    let time = get_timestamp();
+    source.run_command("token revoke shop").await.expect_success();
+    let token = source.run_command("token create shop").await.expect_success();
+    source.run_command("db config shop --max-size 50MiB").await.expect_success();
+    source.run_command("db fork shop copy").await.expect_success();
+    client.execute_sql("shop", &["DELETE FROM items WHERE id > 7"]).await.unwrap();
+    client.delete_database("deleted").await.unwrap();
+    let description = client.describe_database("shop").await.unwrap();
+    archive.wait_until_complete().await;
+
+    // A drill beside the live cluster.
+    let (drill, output) = archive.recover_cluster(&format!(" --timestamp {time}")).await;
+    assert!(output.contains(&format!("deletions after {time}")), "{output}");
+    let drill_client = drill.cluster.get_client(0);
+    assert_eq!(
+        drill_client
+            .with_token(Some(token.trim()))
+            .query_integer("shop", COUNT_ITEMS)
+            .await
+            .unwrap(),
+        12_000
+    );
+    assert_eq!(
+        get_query_status(&drill_client.with_token(Some(revoked_token.trim())), "shop").await,
+        401
+    );
+    assert_eq!(drill_client.query_integer("deleted", COUNT_ITEMS).await.unwrap(), 3);
+    assert_eq!(get_query_status(&drill_client, "copy").await, 404);
+    assert_eq!(client.query_integer("shop", COUNT_ITEMS).await.unwrap(), 7);
+    drop((drill, source));
+
+    let reader = &archive.harness;
+    assert_eq!(
+        reader.run_command("verify --store STORE --json").await.expect_json()["database_count"],
+        2
+    );
+    let list = reader.run_command("list --store STORE --json").await.expect_json();
+    assert_eq!(
+        [&list["namespaces"][0]["name"], &list["namespaces"][1]["id"]],
+        [&"copy".into(), &description["id"]]
+    );
+    for (option, expected) in [(String::new(), 7), (format!(" --timestamp {time}"), 12_000)] {
+        reader
+            .run_command(&format!("export shop shop.db --force --store STORE{option}"))
+            .await
+            .expect_success();
+        assert_eq!(query_file(&reader.get_path("shop.db"), COUNT_ITEMS), expected);
+    }
+    reader
+        .run_command("list --store STORE --timestamp 2999-01-01T00:00:00Z")
+        .await
+        .expect_failure(1, "up to which the archive is complete");
+    reader.run_command("repair --store STORE").await.expect_failure(1, "is an archive");
+
+    let (target, output) = archive.recover_cluster("").await;
+    assert!(output.contains("Every change before "), "{output}");
+    let client = target.cluster.get_client(0);
+    let recovered = client.describe_database("shop").await.unwrap();
+    for field in ["id", "max_size_bytes", "created_at_ms", "last_commit_at_ms", "commit_count"] {
+        assert_eq!(recovered[field], description[field], "{field}");
+    }
+    let token_client = client.with_token(Some(token.trim()));
+    token_client
+        .execute_sql("shop", &["INSERT INTO items (label) VALUES ('after')"])
+        .await
+        .unwrap();
+    assert_eq!(token_client.query_integer("shop", COUNT_ITEMS).await.unwrap(), 8);
+    assert_eq!(get_query_status(&client.with_token(Some(revoked_token.trim())), "shop").await, 401);
+    assert_eq!(get_query_status(&create_token_client(&client, "copy").await, "copy").await, 200);
+    assert_eq!(get_query_status(&client, "deleted").await, 404);
+    target.run_command("db check").await.expect_success();
+    target
+        .run_command(&format!("restore --from {} --store STORE", archive.url))
+        .await
+        .expect_failure(1, "not empty");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_recovery_serves_nothing_and_continues() {
+    let archive = Archive::start().await;
+    let source = Harness::new(Cluster::start(archive.configure_cluster(1)).await.unwrap());
+    for name in ["a", "b", "c"] {
+        create_items(&source, name, 100).await;
+    }
+    archive.wait_until_complete().await;
+    drop(source);
+
+    let target = start_empty_store(archive.configure_cluster(0)).await;
+    let (store, command) =
+        (target.cluster.get_store(), format!("restore --from {} --store STORE", archive.url));
+    let hold =
+        Fault::new(FaultEffect::Hold).with_kind(RequestKind::Put).with_class(KeyClass::Layers);
+    let hold = store.add_fault(hold).await.unwrap();
+    let mut process = target.spawn_command(&command);
+    let is_held = async || {
+        ensure!(store.get_trigger_count(hold).await? > 0, "no upload is held");
+        Ok(())
+    };
+    wait_until("the command uploads a pack", is_held).await.unwrap();
+    process.kill().await.unwrap();
+    store.remove_fault(hold).await.unwrap();
+    let node = target.cluster.add_node().await.unwrap();
+    assert!(
+        !node.wait_for_exit().await.unwrap().success()
+            && node.read_log().contains("no object `cluster`")
+    );
+    let time = Timestamp(get_timestamp().0 - 3_600_000);
+    target
+        .run_command(&format!("{command} --timestamp {time}"))
+        .await
+        .expect_failure(1, "for another time");
+
+    target.run_command(&command).await.expect_success();
+    assert_eq!(
+        target.run_command("verify --store STORE --json").await.expect_json()["database_count"],
+        3
+    );
+    // Its records would mix with those of the lost cluster.
+    node.start(CacheState::Deleted).await.unwrap();
+    assert!(
+        !node.wait_for_exit().await.unwrap().success()
+            && node.read_log().contains("archive of another cluster")
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_starts_and_commits_while_its_archive_is_down_and_then_catches_up() {
+    let archive = Archive::start().await;
+    let store = archive.harness.cluster.get_store();
+    let outage =
+        store.add_fault(Fault::new(FaultEffect::Hold).with_caller(ARCHIVE_CALLER)).await.unwrap();
+    let config = archive.configure_cluster(1).with_node_flag("--segment-period", "100ms");
+    let source = Harness::new(Cluster::start(config).await.unwrap());
+    create_items(&source, "shop", 50).await;
+    let client = source.cluster.get_client(0);
+    let has_warning = async || {
+        let metrics = client.get_metrics().await?;
+        ensure!(
+            metrics.get_value("flotilla_warning{cause=\"archive_behind\"}") == 1.0,
+            "there is no warning"
+        );
+        ensure!(metrics.get_value("flotilla_archive_lag_seconds") >= 3.0, "the lag is short");
+        Ok(())
+    };
+    wait_until("the node warns", has_warning).await.unwrap();
+    store.remove_fault(outage).await.unwrap();
+    archive.wait_until_complete().await;
+    archive.harness.run_command("export shop shop.db --store STORE").await.expect_success();
+    assert_eq!(query_file(&archive.harness.get_path("shop.db"), COUNT_ITEMS), 50);
+}

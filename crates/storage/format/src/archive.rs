@@ -1,0 +1,180 @@
+//! The objects of an archive, and their keys. Its packs and its `cluster` object are those of the main bucket.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Manifest, PackId, Sequence, ShardId, StoredFormat};
+
+/// All keys of an archive follow it, so that no node takes an archive for a cluster.
+pub const ARCHIVE_PREFIX: &str = "archive/";
+/// In the main bucket and in its archive.
+pub const TIMELINE_KEY: &str = "timeline";
+pub const PROGRESS_PREFIX: &str = "progress/";
+
+/// Ties an archive to one main bucket. A recovered cluster reuses sequence numbers, and gets another one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl StoredFormat for TimelineId {
+    const KIND: [u8; 4] = *b"TIML";
+    const VERSION: u16 = 4;
+}
+
+/// A manifest without its receipts and its history, all of whose packs are in the archive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveBase {
+    pub manifest: Manifest,
+    /// Archived packs that neither this base, nor a later base or record, needs.
+    pub unused_packs: Vec<PackId>,
+}
+
+impl StoredFormat for ArchiveBase {
+    const KIND: [u8; 4] = *b"BASE";
+    const VERSION: u16 = 4;
+}
+
+/// Encoded records of one shard, ascending. Those that a repair has given up are missing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveChunk(pub Vec<(Sequence, Bytes)>);
+
+impl StoredFormat for ArchiveChunk {
+    const KIND: [u8; 4] = *b"CHNK";
+    const VERSION: u16 = 4;
+}
+
+/// For each shard of one node, a Unix time before which the archive has every acknowledged change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveProgress(pub Vec<(ShardId, u64)>);
+
+impl StoredFormat for ArchiveProgress {
+    const KIND: [u8; 4] = *b"PROG";
+    const VERSION: u16 = 4;
+}
+
+/// Marks the target of a recovery until and after its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryMarker {
+    pub timeline: TimelineId,
+    pub time_ms: Option<u64>,
+    /// The archive's progress at the first attempt.
+    pub complete_time_ms: Option<u64>,
+}
+
+impl RecoveryMarker {
+    /// Among the node records, so that no node initializes the prefix. It is no incarnation's key.
+    pub const KEY: &str = "nodes/recovery";
+}
+
+impl StoredFormat for RecoveryMarker {
+    const KIND: [u8; 4] = *b"RCVR";
+    const VERSION: u16 = 4;
+}
+
+fn parse_numbers<const COUNT: usize>(key: &str) -> Option<[u64; COUNT]> {
+    let numbers = key.rsplit('/').next()?.split('-').map(|text| u64::from_str_radix(text, 16).ok());
+    numbers.collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+/// The keys of a shard's bases sort by the versions of their manifests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BaseKey {
+    pub version: u64,
+    pub checkpoint: Sequence,
+    /// No commit of the base is later.
+    pub time_ms: u64,
+}
+
+impl BaseKey {
+    pub fn format_prefix(shard: ShardId) -> String {
+        format!("bases/{shard}/")
+    }
+
+    pub fn format_key(self, shard: ShardId) -> String {
+        format!(
+            "{}{:016x}-{:016x}-{:016x}",
+            Self::format_prefix(shard),
+            self.version,
+            self.checkpoint.0,
+            self.time_ms
+        )
+    }
+
+    pub fn parse_key(key: &str) -> Option<Self> {
+        parse_numbers(key).map(|[version, checkpoint, time_ms]| Self {
+            version,
+            checkpoint: Sequence(checkpoint),
+            time_ms,
+        })
+    }
+}
+
+/// The keys of a shard's chunks sort by their last records. Those of different owners may overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChunkKey {
+    /// The record before the first.
+    pub previous: Sequence,
+    pub last: Sequence,
+}
+
+impl ChunkKey {
+    pub fn format_prefix(shard: ShardId) -> String {
+        format!("records/{shard}/")
+    }
+
+    pub fn format_key(self, shard: ShardId) -> String {
+        format!("{}{:016x}-{:016x}", Self::format_prefix(shard), self.last.0, self.previous.0)
+    }
+
+    pub fn parse_key(key: &str) -> Option<Self> {
+        parse_numbers(key)
+            .map(|[last, previous]| Self { previous: Sequence(previous), last: Sequence(last) })
+    }
+
+    pub fn find_contiguous_end(chunks: &[Self], sequence: Sequence) -> Sequence {
+        Self::select_contiguous(chunks, sequence).last().map_or(sequence, |chunk| chunk.last)
+    }
+
+    /// Returns those of the sorted `chunks` that continue after `sequence` without a gap.
+    pub fn select_contiguous(chunks: &[Self], mut sequence: Sequence) -> Vec<Self> {
+        let mut selected = Vec::new();
+        for chunk in chunks {
+            if chunk.previous <= sequence && sequence < chunk.last {
+                selected.push(*chunk);
+                sequence = chunk.last;
+            }
+        }
+        selected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_chunks<const COUNT: usize>(ranges: [(u64, u64); COUNT]) -> [ChunkKey; COUNT] {
+        ranges
+            .map(|(previous, last)| ChunkKey { previous: Sequence(previous), last: Sequence(last) })
+    }
+
+    #[test]
+    fn contiguous_chunks_may_overlap_and_end_at_a_gap() {
+        let chunks = create_chunks([(0, 2), (2, 5), (7, 8), (4, 9), (10, 12)]);
+        assert_eq!(
+            ChunkKey::select_contiguous(&chunks, Sequence(3)),
+            create_chunks([(2, 5), (4, 9)])
+        );
+    }
+
+    #[test]
+    fn keys_survive_formatting_and_refuse_other_names() {
+        for number in [0, 1, 255, u64::MAX] {
+            let base =
+                BaseKey { version: number, checkpoint: Sequence(number / 2), time_ms: number / 3 };
+            assert_eq!(BaseKey::parse_key(&base.format_key(ShardId(7))), Some(base));
+            let [chunk] = create_chunks([(number / 2, number)]);
+            assert_eq!(ChunkKey::parse_key(&chunk.format_key(ShardId(7))), Some(chunk));
+            assert_eq!(ChunkKey::parse_key(&base.format_key(ShardId(7))), None);
+        }
+        assert_eq!(BaseKey::parse_key("bases/7/1-2-x"), None);
+    }
+}

@@ -1,0 +1,282 @@
+//! Copies each shard's records and snapshots to a second store, from which a cluster can be rebuilt. No commit waits
+//! for any of it. `journal/archive.md` has the reasons.
+
+mod bases;
+mod chunks;
+mod expiry;
+mod folding;
+mod recovery;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use flotilla_format::archive::{
+    ArchiveProgress, BaseKey, ChunkKey, PROGRESS_PREFIX, TIMELINE_KEY, TimelineId,
+};
+use flotilla_format::keys::{CLUSTER_KEY, format_pack_key, format_pack_prefix, parse_pack_key};
+use flotilla_format::{ClusterRecord, Epoch, PackId, Sequence, ShardId, StoredFormat};
+use flotilla_runtime::Pool;
+use flotilla_store::{ObjectError, PutCondition, Store};
+use futures::future::{join, join3};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::folding::RecoveredShard;
+use self::folding::fold_shard;
+pub use self::recovery::{Recovery, RecoveryError, RecoveryReport};
+use crate::{OwnedShards, Shard, ShardContext};
+
+/// A shard with new records writes a chunk once in this many segment periods.
+const PERIODS_PER_CHUNK: u32 = 4;
+const MAX_CONCURRENT_CHUNKS: usize = 32;
+const MAX_CONCURRENT_BASES: usize = 16;
+/// The limit on the chunks in flight, and the same for packs.
+const BUFFER_BYTES: u32 = 32 << 20;
+/// How often the `cluster` object, which changes with the secrets, is copied.
+const CHUNKS_PER_CLUSTER_COPY: u32 = 15;
+
+#[derive(Debug, thiserror::Error)]
+pub enum TimelineError {
+    #[error(transparent)]
+    Object(#[from] ObjectError),
+    #[error("it is the archive of another cluster; a recovered cluster needs a new one")]
+    OtherCluster,
+}
+
+/// Makes an empty `archive` that of the cluster in `store`. Call it on `Pool::Background`.
+pub async fn check_timeline(store: &Store, archive: &Store) -> Result<(), TimelineError> {
+    let read_or_create =
+        async |store: &Store, id: TimelineId| match store.read_value(TIMELINE_KEY).await {
+            Err(ObjectError::Missing(_)) => {
+                Ok(store.swap_value(TIMELINE_KEY, None, id).await?.into_current().value)
+            }
+            result => result.map(|stored| stored.value),
+        };
+    let id = read_or_create(store, TimelineId(store.get_runtime().generate_random_u64())).await?;
+    (read_or_create(archive, id).await? == id).then_some(()).ok_or(TimelineError::OtherCluster)
+}
+
+/// Archives the shards of one incarnation.
+pub struct Archiver {
+    context: Arc<ShardContext>,
+    store: Store,
+    shards: Arc<OwnedShards>,
+    period: Duration,
+    archives: Mutex<BTreeMap<(ShardId, Epoch), Arc<ShardArchive>>>,
+    chunk_permits: Semaphore,
+    base_permits: Semaphore,
+    chunk_buffer: Semaphore,
+    pack_buffer: Semaphore,
+}
+
+/// What the two tasks of one shard share. Its records do not wait for the copies of its packs.
+#[derive(Default)]
+struct ShardArchive {
+    /// A Unix time before which all records are in chunks, and the packs that those name and that wait for their copy.
+    chunk_progress: Mutex<(u64, Vec<(PackId, u64)>)>,
+    /// The same time once those packs and a base have followed, or 0.
+    complete_time_ms: AtomicU64,
+}
+
+impl Archiver {
+    /// `store` is the archive. `node_name` is the same for all incarnations of a node.
+    pub fn start(
+        context: Arc<ShardContext>,
+        shards: Arc<OwnedShards>,
+        store: Store,
+        segment_period: Duration,
+        node_name: &str,
+    ) -> Arc<Self> {
+        let archiver = Arc::new(Self {
+            context,
+            store,
+            shards,
+            period: segment_period * PERIODS_PER_CHUNK,
+            archives: Mutex::default(),
+            chunk_permits: Semaphore::new(MAX_CONCURRENT_CHUNKS),
+            base_permits: Semaphore::new(MAX_CONCURRENT_BASES),
+            chunk_buffer: Semaphore::new(BUFFER_BYTES as usize),
+            pack_buffer: Semaphore::new(BUFFER_BYTES as usize),
+        });
+        let progress_key = format!("{PROGRESS_PREFIX}{:016x}", xxh3_64(node_name.as_bytes()));
+        archiver
+            .context
+            .runtime
+            .spawn(Pool::Background, archiver.clone().run_archive(progress_key));
+        archiver
+    }
+
+    /// Returns how long ago the archive was complete for all shards of this node. A shard counts from its claim.
+    pub fn get_lag(&self) -> Duration {
+        let (now_ms, shards) = (self.context.get_unix_time_ms(), self.shards.get_all());
+        let archives = self.archives.lock();
+        let get_shard_lag = |shard: &Arc<Shard>| {
+            let time_ms = archives
+                .get(&(shard.id, shard.epoch))
+                .map_or(0, |archive| archive.complete_time_ms.load(Relaxed));
+            Duration::from_millis(now_ms.saturating_sub(time_ms))
+                .min(self.context.runtime.get_elapsed_time(shard.claim_time))
+        };
+        shards.iter().map(get_shard_lag).max().unwrap_or_default()
+    }
+
+    async fn run_archive(self: Arc<Self>, progress_key: String) {
+        while let Err(error) = check_timeline(&self.context.store, &self.store).await {
+            tracing::error!(%error, "cannot use the archive");
+            self.context.runtime.sleep(self.context.config.snapshot_period).await;
+        }
+        join3(
+            self.start_shard_tasks(),
+            self.write_progress(&progress_key),
+            self.copy_cluster_object(),
+        )
+        .await;
+    }
+
+    async fn start_shard_tasks(self: &Arc<Self>) {
+        loop {
+            let shards = self.shards.get_all();
+            let is_owned = |id: ShardId| shards.binary_search_by_key(&id, |shard| shard.id).is_ok();
+            self.context.log.retain_buffered_shards(is_owned);
+            {
+                let mut archives = self.archives.lock();
+                let mut previous_archives = std::mem::take(&mut *archives);
+                for shard in shards {
+                    let key = (shard.id, shard.epoch);
+                    archives.insert(
+                        key,
+                        previous_archives.remove(&key).unwrap_or_else(|| self.start_shard(shard)),
+                    );
+                }
+            }
+            self.context.runtime.sleep(self.period / PERIODS_PER_CHUNK).await;
+        }
+    }
+
+    fn start_shard(self: &Arc<Self>, shard: Arc<Shard>) -> Arc<ShardArchive> {
+        let archive = Arc::new(ShardArchive::default());
+        let (archiver, task_archive) = (self.clone(), archive.clone());
+        self.context.runtime.spawn(Pool::Background, async move {
+            shard.stopped.run_until_cancelled(archiver.archive_shard(&shard, &task_archive)).await;
+        });
+        archive
+    }
+
+    async fn archive_shard(&self, shard: &Arc<Shard>, archive: &ShardArchive) {
+        let permit = self.chunk_permits.acquire().await;
+        let manifest = shard.get_manifest();
+        let start = BaseKey {
+            version: manifest.version,
+            checkpoint: Sequence(u64::MAX),
+            time_ms: u64::MAX,
+        };
+        let (base_prefix, start_key) =
+            (BaseKey::format_prefix(shard.id), start.format_key(shard.id));
+        let (later_bases, sequence) = join(
+            self.store.list_after(&base_prefix, &start_key),
+            self.find_archived_end(shard, &manifest),
+        )
+        .await;
+        drop(permit);
+        if !later_bases.is_empty() {
+            // Unless the shard has a later owner, which archives it.
+            self.context.confirm_node_record().await;
+            return tracing::error!(
+                shard = %shard.id,
+                "the archive has a later state than the bucket, which must have been restored from a copy: use a new archive"
+            );
+        }
+        // The chunks of an earlier owner may name packs that it has not copied.
+        let inherited_packs = shard
+            .packs
+            .open_all_packs()
+            .into_iter()
+            .filter(|(id, _)| id.epoch < shard.epoch && !manifest.has_pack(*id));
+        archive.chunk_progress.lock().1.extend(
+            inherited_packs.map(|(id, _pack)| (id, u64::from(shard.packs.get_pack_size(id)))),
+        );
+        drop(manifest);
+        let signal = Notify::new();
+        let chunks = self.write_chunks(shard, archive, sequence, &signal);
+        join3(
+            chunks,
+            self.write_bases(shard, archive, &signal),
+            self.delete_expired_objects(shard.id),
+        )
+        .await;
+    }
+
+    async fn write_progress(&self, key: &str) {
+        loop {
+            self.context.runtime.sleep(self.period / 2).await;
+            let get_time = |((shard, _), archive): (&(ShardId, Epoch), &Arc<ShardArchive>)| {
+                (*shard, archive.complete_time_ms.load(Relaxed))
+            };
+            let progress = ArchiveProgress(self.archives.lock().iter().map(get_time).collect());
+            // A node that has given its shards away leaves its last report, which is still true.
+            if progress.0.iter().any(|(_, time_ms)| *time_ms > 0) {
+                self.store.put_if(key, progress.encode(), PutCondition::None).await;
+            }
+        }
+    }
+
+    async fn copy_cluster_object(&self) {
+        loop {
+            let (object, copy) =
+                join(self.context.store.get(CLUSTER_KEY, None), self.store.get(CLUSTER_KEY, None))
+                    .await;
+            let bytes = object
+                .map(|object| object.bytes)
+                .filter(|bytes| ClusterRecord::decode(bytes).is_ok());
+            if let Some(bytes) = bytes.filter(|bytes| copy.is_none_or(|copy| copy.bytes != bytes)) {
+                self.store.put_if(CLUSTER_KEY, bytes, PutCondition::None).await;
+            }
+            self.context.runtime.sleep(self.period * CHUNKS_PER_CLUSTER_COPY).await;
+        }
+    }
+}
+
+/// Returns the chunks of `shard` with records after `sequence`, sorted.
+async fn list_chunks(archive: &Store, shard: ShardId, sequence: Sequence) -> Vec<ChunkKey> {
+    let start_key = ChunkKey { previous: Sequence(u64::MAX), last: sequence }.format_key(shard);
+    let entries = archive.list_after(&ChunkKey::format_prefix(shard), &start_key).await;
+    entries.iter().filter_map(|entry| ChunkKey::parse_key(&entry.key)).collect()
+}
+
+/// Returns the bases of `shard`, sorted.
+async fn list_bases(archive: &Store, shard: ShardId) -> Vec<BaseKey> {
+    let entries = archive.list(&BaseKey::format_prefix(shard)).await;
+    entries.iter().filter_map(|entry| BaseKey::parse_key(&entry.key)).collect()
+}
+
+/// Returns the packs of `shard` in `store`, with their sizes.
+async fn list_packs(store: &Store, shard: ShardId) -> BTreeMap<PackId, u64> {
+    let entries = store.list(&format_pack_prefix(shard)).await;
+    entries.iter().filter_map(|entry| Some((parse_pack_key(&entry.key)?, entry.size))).collect()
+}
+
+/// A larger object takes the whole buffer.
+async fn reserve_bytes(buffer: &Semaphore, byte_count: u64) -> impl Send {
+    buffer.acquire_many(byte_count.min(BUFFER_BYTES.into()) as u32).await
+}
+
+async fn copy_pack(
+    source: &Store,
+    target: &Store,
+    shard: ShardId,
+    (id, size): (PackId, u64),
+) -> Result<u64, ObjectError> {
+    let key = format_pack_key(shard, id);
+    let bytes = source
+        .get_sized(&key, None, size)
+        .await
+        .ok_or_else(|| ObjectError::Missing(key.clone()))?
+        .bytes;
+    let byte_count = bytes.len() as u64;
+    target.put(&key, bytes).await;
+    Ok(byte_count)
+}

@@ -1,0 +1,253 @@
+//! Recoveries of a whole cluster from its archive.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::{DatabaseName, DatabaseSettings, ShardId};
+use flotilla_node::{Operation, Timestamp};
+use flotilla_shard::archive::{Recovery, RecoveryError, RecoveryReport};
+use flotilla_shard::inspect::BucketReader;
+use flotilla_store::Store;
+
+use super::client::retry_transient;
+use super::timeline::Timeline;
+use super::{MINUTE, change_under_faults, create_timelines, draw_history_config, update_rows};
+use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
+use crate::environment::{ARCHIVE_BUCKET, Effect, Phase, format_bucket_key, get_true_unix_time};
+use crate::executor::{self, ProcessId, random, run_with_timeout, sleep};
+use crate::failure::{Failure, require};
+use crate::machine::Machine;
+use crate::scenarios::random_faults::start_random_cluster;
+use crate::scenarios::script::measure_duration;
+use crate::statistics::count_event;
+
+const MAX_LOSS: Duration = Duration::from_secs(10);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
+/// Later than any write of a killed process lands.
+const SETTLING_TIME: Duration = Duration::from_secs(40);
+
+type Databases = BTreeMap<String, (DatabaseSettings, Bytes)>;
+
+fn connect_bucket(cluster: &Cluster, tool_store: &Store, bucket: usize) -> Store {
+    let process = ProcessId::create("recovery".to_owned());
+    Store::new(
+        tool_store.get_runtime().clone(),
+        &cluster.store.connect_other_bucket(TOOL_MACHINE, process, bucket),
+    )
+}
+
+async fn read_complete_time(cluster: &Rc<Cluster>) -> Option<Timestamp> {
+    let tool_cluster = cluster.clone();
+    let read = async move |store: Store| {
+        Recovery::open(connect_bucket(&tool_cluster, &store, ARCHIVE_BUCKET), None).await
+    };
+    cluster.run_store_tool(read).await.ok()?.complete_time_ms.map(Timestamp)
+}
+
+async fn wait_until_archived(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let (time, deadline) = (
+        Timestamp(get_true_unix_time().as_millis() as u64),
+        executor::get_time() + CATCH_UP_TIMEOUT,
+    );
+    while read_complete_time(cluster).await <= Some(time) {
+        if executor::get_time() > deadline {
+            return Err(format!(
+                "the archive is not complete {CATCH_UP_TIMEOUT:?} after the last fault"
+            ));
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+    Ok(())
+}
+
+/// Recovers to `bucket`, or to the main bucket, after some interrupted attempts, and reads the result.
+async fn recover_cluster(
+    cluster: &Rc<Cluster>,
+    bucket: Option<usize>,
+    time: Option<Timestamp>,
+) -> Result<(RecoveryReport, Databases), RecoveryError> {
+    let tool_cluster = cluster.clone();
+    let recover = async move |store: Store| {
+        let target =
+            bucket.map_or(store.clone(), |bucket| connect_bucket(&tool_cluster, &store, bucket));
+        let archive = connect_bucket(&tool_cluster, &store, ARCHIVE_BUCKET);
+        let attempt = async || {
+            Recovery::open(archive.clone(), time.map(|time| time.0))
+                .await?
+                .recover_cluster(&target, |_, _| ())
+                .await
+        };
+        // Only the attempt that folds a shard reports its gap.
+        while time.is_none() && random::generate_bool(0.5) {
+            run_with_timeout(random::generate_log_uniform_duration(8..512), attempt()).await;
+        }
+        let report = attempt().await?;
+        let (reader, mut databases) = (BucketReader::open(target).await?, Databases::new());
+        for shard in (0..reader.shard_count).map(ShardId) {
+            for (name, database) in reader.read_shard(shard).await? {
+                let file = match database.version.page_count {
+                    0 => Vec::new(),
+                    _ => reader.read_region(&database.version, 0).await?,
+                };
+                databases.insert(name.to_string(), (database.metadata.settings, file.into()));
+            }
+        }
+        Ok((report, databases))
+    };
+    cluster.run_store_tool(recover).await
+}
+
+async fn destroy_main_bucket(cluster: &Cluster) {
+    for machine in &cluster.machines {
+        machine.kill();
+        machine.disk.erase();
+    }
+    sleep(SETTLING_TIME).await;
+    let archive_prefix = format_bucket_key(Some(ARCHIVE_BUCKET), "");
+    for entry in cluster
+        .store
+        .list_objects("")
+        .into_iter()
+        .filter(|entry| !entry.key.starts_with(&archive_prefix))
+    {
+        cluster.store.replace_object(&entry.key, None);
+    }
+    let mut log_buckets = cluster.store.log_buckets.lock();
+    (log_buckets.has_archive, log_buckets.configured_numbers) = (false, None);
+}
+
+/// The random faults hit the archive too. Drills at random times then equal the record of that moment. At the end, the
+/// main bucket is lost after the archive has caught up, and the recovered cluster must have every commit.
+pub async fn run_archive_under_faults() -> Result<(), Failure> {
+    let has_zones = random::generate_bool(0.3);
+    let cluster =
+        start_random_cluster(ClusterConfig { has_archive: true, ..draw_history_config(has_zones) })
+            .await?;
+    recover_after_faults(&cluster, has_zones).await.map_err(Failure::from_loss)?;
+    cluster.verify().await
+}
+
+async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<(), String> {
+    let timelines = change_under_faults(cluster, has_zones).await?;
+    cluster.wait_for_pending_operations().await;
+    let revocation = Operation::Configure {
+        max_size_bytes: None,
+        restrictions: Default::default(),
+        revokes_tokens: true,
+    };
+    let is_revoked =
+        retry_transient(async || timelines[0].client.execute(revocation.clone()).await)
+            .await
+            .is_ok();
+    wait_until_archived(cluster).await?;
+    for index in 0..4 {
+        let time = timelines[0].draw_time();
+        let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1 + index), Some(time)).await;
+        let (report, databases) = match result {
+            // An archive begins with the first base of each shard, which a fault can delay.
+            Err(RecoveryError::TooEarly { .. })
+                if !timelines[0].is_expired(time, get_true_unix_time()) =>
+            {
+                count_event("archive.before_first_base");
+                continue;
+            }
+            Err(_) if timelines[0].is_expired(time, get_true_unix_time()) => continue,
+            result => result.map_err(|error| format!("the recovery at {time} failed: {error}"))?,
+        };
+        let database = databases.get(&timelines[0].client.name);
+        if is_revoked && database.is_some_and(|(settings, _)| settings.token_generation == 0) {
+            return Err(format!("the recovery at {time} has revoked tokens"));
+        }
+        for timeline in &timelines {
+            let shard = timeline
+                .client
+                .name
+                .parse::<DatabaseName>()
+                .expect("it is valid")
+                .get_shard(cluster.config.shard_count);
+            let has_gap = report.shards_with_gaps.contains(&shard);
+            count_event(if has_gap { "archive.gap" } else { "archive.exact" });
+            let file = databases.get(&timeline.client.name).map(|(_, file)| file);
+            timeline.check_recovered_file(file, if has_gap { Timestamp(0) } else { time }, time)?;
+        }
+    }
+    let end_time = Timestamp(get_true_unix_time().as_millis() as u64);
+    destroy_main_bucket(cluster).await;
+    check_recovery(cluster, &timelines, end_time).await
+}
+
+/// Requires a recovery to the main bucket with every change before `start_time`.
+async fn check_recovery(
+    cluster: &Rc<Cluster>,
+    timelines: &[Timeline<'_>],
+    start_time: Timestamp,
+) -> Result<(), String> {
+    let (_, databases) = recover_cluster(cluster, None, None)
+        .await
+        .map_err(|error| format!("the recovery failed: {error}"))?;
+    timelines.iter().try_for_each(|timeline| {
+        let file = databases.get(&timeline.client.name).map(|(_, file)| file);
+        timeline.check_recovered_file(file, start_time, Timestamp(u64::MAX))
+    })
+}
+
+fn count_archived_bytes(cluster: &Cluster) -> u64 {
+    cluster
+        .store
+        .list_objects(&format_bucket_key(Some(ARCHIVE_BUCKET), ""))
+        .iter()
+        .map(|object| object.size)
+        .sum()
+}
+
+/// With default periods, the archive levels off, an outage of ten minutes delays no commit, and the loss of the main
+/// bucket under load loses at most `MAX_LOSS`.
+pub async fn run_bucket_loss() -> Result<(), Failure> {
+    let mut config = ClusterConfig { has_archive: true, ..ClusterConfig::new(3, 8, 1) };
+    config.node.history_retention = 2 * MINUTE;
+    let cluster = &Cluster::new(config);
+    cluster.store.profile.lock().stall_probability = 0.0;
+    cluster.start_machines(3).await?;
+    let timelines = create_timelines(cluster, 4).await?;
+    let run_load = async |duration| update_rows(&timelines, duration, Duration::from_secs(1)).await;
+    run_load(6 * MINUTE).await?;
+    let steady_bytes = count_archived_bytes(cluster);
+    let outage = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+        request.bucket == Some(ARCHIVE_BUCKET)
+    });
+    let end_time = executor::get_time() + 10 * MINUTE;
+    while executor::get_time() < end_time {
+        let (result, duration) = measure_duration(
+            timelines[0].write_rows("REPLACE INTO items VALUES (0, randomblob(2000))"),
+        )
+        .await;
+        result?;
+        require(duration < Duration::from_millis(100), || {
+            format!("a commit and its export took {duration:?}")
+        })?;
+        sleep(Duration::from_secs(1)).await;
+    }
+    let has_warning = |machine: &Rc<Machine>| {
+        machine.get_node().is_some_and(|node| node.get_warnings().contains(&"archive_behind"))
+    };
+    require(cluster.machines.iter().any(has_warning), || {
+        "no node warns of the archive".to_owned()
+    })?;
+    outage.discard_messages();
+    run_load(6 * MINUTE).await?;
+    let bytes = count_archived_bytes(cluster);
+    require(bytes < steady_bytes * 3 / 2 && !cluster.machines.iter().any(has_warning), || {
+        format!("the archive has {bytes} bytes, and had {steady_bytes}, or it is still behind")
+    })?;
+    // The last seconds follow a takeover.
+    cluster.machines[random::generate_integer(0..3)].kill();
+    run_load(random::generate_duration(Duration::ZERO..2 * MAX_LOSS)).await?;
+    let start_time = Timestamp((get_true_unix_time() - MAX_LOSS).as_millis() as u64);
+    destroy_main_bucket(cluster).await;
+    let complete_time = read_complete_time(cluster).await.unwrap_or(Timestamp(0));
+    check_recovery(cluster, &timelines, start_time.max(complete_time))
+        .await
+        .map_err(Failure::from_loss)
+}
