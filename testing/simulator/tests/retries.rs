@@ -60,6 +60,11 @@ fn cursors_stream_each_row_once_and_only_past_the_output_gate() {
 }
 
 #[test]
+fn unread_cursors_delay_no_request_while_a_node_joins() {
+    assert_seeds_pass(Scenario::JoinBesideCursors, 4);
+}
+
+#[test]
 fn transactions_wait_only_for_the_commits_that_they_read() {
     assert_seeds_pass(Scenario::IndependentTransactions, 4);
 }

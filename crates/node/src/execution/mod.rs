@@ -25,6 +25,7 @@ use flotilla_pages::PageError;
 use flotilla_runtime::{CancellationToken, Pool, Runtime};
 use flotilla_shard::{DatabaseLease, Shard, ShardContext};
 use futures::future::BoxFuture;
+use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
 
 pub(crate) use self::admin::describe_database;
@@ -55,6 +56,9 @@ pub(crate) struct Executor {
     confirmed_time_ms: AtomicU64,
     /// The monotonic time before which no unreadable page is logged.
     next_storage_log_time: Mutex<Duration>,
+    /// Looked up once, since each commit records both.
+    execution_times: Histogram,
+    durability_times: Histogram,
 }
 
 /// The sender of a request that may be repeated.
@@ -118,6 +122,8 @@ impl Executor {
             recent_deletions: Mutex::new(RecentDeletions::new(config.max_issuer_skew)),
             confirmed_time_ms: AtomicU64::new(0),
             next_storage_log_time: Mutex::default(),
+            execution_times: histogram!("flotilla_commit_execution_seconds"),
+            durability_times: histogram!("flotilla_commit_durability_seconds"),
         })
     }
 

@@ -138,10 +138,8 @@ impl Execution {
             self.shard.discard_large_response(&key);
         }
         self.shard.free_old_versions(&self.request.database, database_id);
-        metrics::histogram!("flotilla_commit_execution_seconds")
-            .record(end_time.saturating_sub(start_time));
-        metrics::histogram!("flotilla_commit_durability_seconds")
-            .record(executor.runtime.get_elapsed_time(end_time));
+        executor.execution_times.record(end_time.saturating_sub(start_time));
+        executor.durability_times.record(executor.runtime.get_elapsed_time(end_time));
         self.create_reply(outcome).await
     }
 

@@ -215,6 +215,10 @@ impl Node {
         deadline: Duration,
         may_abort: bool,
     ) -> bool {
+        // A cursor can stay open for hours, so a suspension would only delay the shard's other requests.
+        if !may_abort && self.engine.has_open_cursor(&list_volumes(shard)) {
+            return false;
+        }
         let _suspension = shard.activity.suspend_requests();
         // Writes that wait for the budget would keep every busy shard on the node that needs relief.
         let has_request = || match self.context.is_write_budget_short() {

@@ -54,6 +54,7 @@ pub(crate) struct Router {
     destinations: Destinations,
     open_requests: OpenRequests,
     forwarded_bodies: ForwardedBodies,
+    forwarded_request_count: metrics::Counter,
     shard_count: u32,
     request_timeout: Duration,
     statement_timeout: Duration,
@@ -108,6 +109,7 @@ impl Router {
             executor,
             open_requests: OpenRequests::default(),
             forwarded_bodies: ForwardedBodies::default(),
+            forwarded_request_count: metrics::counter!("flotilla_forwarded_requests_total"),
             shard_count,
             request_timeout: config.request_timeout,
             statement_timeout: config.engine.statement_timeout,
@@ -291,7 +293,7 @@ impl Router {
             delivery.request.clone();
         let forwarded =
             ForwardedRequest { attempt, route, database, credential, idempotency_key, operation };
-        metrics::counter!("flotilla_forwarded_requests_total").increment(1);
+        self.forwarded_request_count.increment(1);
         let request_id = attempt.request_id;
         let mut pending = PendingCall { router: self, member: Some(member), shard, request_id };
         let result = self.cluster.call(member, &PeerRequest::Forward(forwarded), body).await;

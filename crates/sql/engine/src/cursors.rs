@@ -190,6 +190,10 @@ impl Engine {
         }
     }
 
+    pub fn has_open_cursor(&self, volume_ids: &[VolumeId]) -> bool {
+        self.cursors.0.lock().values().any(|entry| volume_ids.contains(&entry.cursor.volume_id))
+    }
+
     /// Frees a cursor, whether or not its last chunk has been fetched.
     pub fn close_cursor(&self, volume_id: VolumeId, position: CursorPosition) {
         if self.cursors.find_cursor(volume_id, position.cursor_id).is_some() {

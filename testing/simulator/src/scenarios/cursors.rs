@@ -7,14 +7,15 @@ use flotilla_node::{Operation, Reply};
 use flotilla_peer::Lane;
 use serde_json::{Value, json};
 
-use super::script::run_script;
+use super::script::{measure_duration, require_duration, run_script};
 use super::transactions::{execute_request, require_no_response};
 use crate::client::{Target, create_request};
-use crate::cluster::ClusterConfig;
+use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase};
 use crate::executor::random;
 use crate::executor::sleep;
 use crate::failure::{Failure, require};
+use flotilla_checker::get_database_name;
 
 const DATABASE: &str = "numbers";
 const ROW_COUNT: u64 = 120;
@@ -24,36 +25,19 @@ const ROW_COUNT: u64 = 120;
 pub async fn run_streamed_cursors() -> Result<(), Failure> {
     run_script(ClusterConfig::new(2, 1, 1), async |cluster| {
         let target = Target::AnyExcept(cluster.find_owner(0)?.index);
-        let send_request = async |operation, body: String| {
-            let request = create_request(DATABASE, operation, body.into());
-            cluster.send_request(target, 0, request).await.map_err(|error| error.message)
-        };
-        send_request(Operation::Create { max_size_bytes: None }, String::new()).await?;
+        let send_request =
+            |operation| send_operation(cluster, target, DATABASE, operation, String::new());
+        send_request(Operation::Create { max_size_bytes: None }).await?;
         execute_request(cluster, DATABASE, &Value::Null, "CREATE TABLE t AS SELECT 0 AS x").await?;
         let query =
             format!("SELECT x + value, zeroblob(100000) FROM t, generate_series(1, {ROW_COUNT})");
-        let open_cursor = async |statements: &[&str]| {
-            let steps = Vec::from_iter(statements.iter().map(|sql| json!({"stmt": {"sql": sql}})));
-            let options = SqlOptions { allows_streaming: true, ..Endpoint::Cursor.into() };
-            send_request(Operation::Sql(options), json!({"batch": {"steps": steps}}).to_string())
-                .await
-        };
-        let fetch_chunk = |position| send_request(Operation::FetchChunk(position), String::new());
+        let open_cursor =
+            async |statements: &[&str]| open_cursor(cluster, target, DATABASE, statements).await;
 
         let resets = cluster.network.interceptor.add_rule(Phase::Response, Effect::Fail, |call| {
             call.lane == Lane::Data && random::generate_bool(0.3)
         });
-        let mut values = Vec::new();
-        let mut position = Some(
-            add_values(&mut values, open_cursor(&[&query]).await?)
-                .ok_or_else(report_whole_result)?,
-        );
-        while let Some(next_position) = position {
-            position = add_values(&mut values, fetch_chunk(next_position).await?);
-        }
-        require(values.iter().copied().eq(1..=ROW_COUNT), || {
-            format!("the cursor returned {values:?}")
-        })?;
+        require_all_rows(cluster, target, DATABASE, open_cursor(&[&query]).await?).await?;
         drop(resets);
 
         cluster.client_timeout.set(Duration::from_millis(500));
@@ -64,14 +48,88 @@ pub async fn run_streamed_cursors() -> Result<(), Failure> {
         require_no_response(open_cursor(&["BEGIN IMMEDIATE", &query]).await)?;
         drop(held_uploads);
 
-        let position = add_values(&mut values, open_cursor(&[&query]).await?)
+        let position = add_values(&mut Vec::new(), open_cursor(&[&query]).await?)
             .ok_or_else(report_whole_result)?;
         let _outage = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
         sleep(Duration::from_millis(250)).await;
-        require_no_response(fetch_chunk(position).await)?;
+        require_no_response(send_request(Operation::FetchChunk(position)).await)?;
         require_no_response(open_cursor(&[&query]).await)
     })
     .await
+}
+
+/// A node joins while each database has a cursor that is not read. No request waits for a move, and no cursor is cut.
+pub async fn run_join_beside_cursors() -> Result<(), Failure> {
+    const DATABASE_COUNT: usize = 4;
+    run_script(ClusterConfig::new(2, 4, DATABASE_COUNT), async |cluster| {
+        cluster.machines[1].shut_down().await;
+        let query = format!("SELECT value, zeroblob(100000) FROM generate_series(1, {ROW_COUNT})");
+        let mut cursors = Vec::new();
+        for database in (0..DATABASE_COUNT).map(get_database_name) {
+            let reply = open_cursor(cluster, Target::Only(0), &database, &[&query]).await?;
+            cursors.push((database, reply));
+        }
+        cluster.machines[1].start();
+        for (database, _) in cursors.iter().cycle().take(600) {
+            let (operation, body) =
+                (Operation::Sql(Default::default()), r#"{"requests":[]}"#.into());
+            let (reply, duration) = measure_duration(send_operation(
+                cluster,
+                Target::Only(0),
+                database,
+                operation,
+                body,
+            ))
+            .await;
+            reply?;
+            require_duration("an empty pipeline", duration, Duration::from_millis(10))?;
+            sleep(Duration::from_millis(10)).await;
+        }
+        for (database, reply) in cursors {
+            require_all_rows(cluster, Target::Only(0), &database, reply).await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+async fn send_operation(
+    cluster: &Cluster,
+    target: Target,
+    database: &str,
+    operation: Operation,
+    body: String,
+) -> Result<Reply, String> {
+    let request = create_request(database, operation, body.into());
+    cluster.send_request(target, 0, request).await.map_err(|error| error.message)
+}
+
+async fn open_cursor(
+    cluster: &Cluster,
+    target: Target,
+    database: &str,
+    statements: &[&str],
+) -> Result<Reply, String> {
+    let steps = Vec::from_iter(statements.iter().map(|sql| json!({"stmt": {"sql": sql}})));
+    let options = SqlOptions { allows_streaming: true, ..Endpoint::Cursor.into() };
+    let body = json!({"batch": {"steps": steps}}).to_string();
+    send_operation(cluster, target, database, Operation::Sql(options), body).await
+}
+
+/// Reads the cursor whose first reply is `reply`.
+async fn require_all_rows(
+    cluster: &Cluster,
+    target: Target,
+    database: &str,
+    reply: Reply,
+) -> Result<(), Failure> {
+    let mut values = Vec::new();
+    let mut position = Some(add_values(&mut values, reply).ok_or_else(report_whole_result)?);
+    while let Some(operation) = position.map(Operation::FetchChunk) {
+        let reply = send_operation(cluster, target, database, operation, String::new()).await?;
+        position = add_values(&mut values, reply);
+    }
+    require(values.iter().copied().eq(1..=ROW_COUNT), || format!("the cursor returned {values:?}"))
 }
 
 fn report_whole_result() -> String {

@@ -143,6 +143,8 @@ pub enum Scenario {
     IndependentTransactions,
     /// Large cursors beside reset peer connections and a stalled store.
     StreamedCursors,
+    /// A node joins while each database has a cursor that is not read.
+    JoinBesideCursors,
     /// A request kills each owner that executes it.
     CrashingRequest,
     /// A third of the nodes lose power at once.
@@ -524,6 +526,7 @@ impl Scenario {
             Self::TransactionResets => retries::run_transaction_resets().await,
             Self::IndependentTransactions => transactions::run_independent_transactions().await,
             Self::StreamedCursors => cursors::run_streamed_cursors().await,
+            Self::JoinBesideCursors => cursors::run_join_beside_cursors().await,
             Self::CrashingRequest => retries::run_crashing_request().await,
             Self::MassFailure => retries::run_mass_failure().await,
             Self::Revocation => revocation::run_revocation().await,
