@@ -29,22 +29,32 @@ const DEAD_BUCKET_TIMEOUT: Duration = Duration::from_secs(3);
 const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
+#[derive(Clone, Copy)]
+enum AllowedChanges {
+    Any,
+    /// Those against which `find_objection` has nothing.
+    Plausible,
+    /// Another node has made a later change, which this one must not undo.
+    None,
+}
+
 /// Makes `settings.urls` the cluster's log buckets, and waits until a quorum of them answers. With
-/// `allows_any_change`, they may differ in any way from those that are recorded at the time of the call.
+/// `allows_any_change`, they may differ from the recorded ones in any way.
 pub async fn open_log_buckets(
     runtime: &Runtime,
     backends: &StoreBackends,
     settings: LogBucketSettings,
-    mut allows_any_change: bool,
+    allows_any_change: bool,
 ) -> Result<Arc<LogBuckets>, StartError> {
     let (store, process_runtime) = (Store::new(runtime.clone(), backends), runtime.clone());
     let opening = async move {
+        let mut allowed =
+            if allows_any_change { AllowedChanges::Any } else { AllowedChanges::Plausible };
         let entries = loop {
-            if let Some(entries) = try_register(&store, &settings, allows_any_change).await? {
-                break entries;
+            match try_register(&store, &settings, allowed).await? {
+                Some(entries) => break entries,
+                None => allowed = AllowedChanges::None,
             }
-            // Another node has made a later change, which this one must not undo.
-            allows_any_change = false;
         };
         let buckets =
             LogBuckets::connect(process_runtime, settings, &entries).map_err(StartError)?;
@@ -80,7 +90,7 @@ pub async fn abandon_log_buckets(store: &Store, names: &[String]) -> Result<(), 
 async fn try_register(
     store: &Store,
     settings: &LogBucketSettings,
-    allows_any_change: bool,
+    allowed: AllowedChanges,
 ) -> Result<Option<Vec<LogBucketEntry>>, StartError> {
     let stored = read_registry(store).await?;
     let old = stored.as_ref().map(|stored| stored.value.clone()).unwrap_or_default();
@@ -92,9 +102,14 @@ async fn try_register(
     if added.is_empty() && dropped.is_empty() {
         return Ok(Some(current));
     }
-    if !allows_any_change
-        && let Some(cause) = find_objection(store, settings, &old, &added, &dropped).await?
-    {
+    let objection = match allowed {
+        AllowedChanges::Any => None,
+        AllowedChanges::Plausible => {
+            find_objection(store, settings, &old, &added, &dropped).await?
+        }
+        AllowedChanges::None => Some("another node has changed them during this start"),
+    };
+    if let Some(cause) = objection {
         if read_registry(store).await?.map(|stored| stored.value).unwrap_or_default() != old {
             return Ok(None);
         }

@@ -104,6 +104,10 @@ pub async fn run_slow_start_with_outdated_buckets() -> Result<(), Failure> {
         restart(1, [6, 1, 2]).await;
         let is_changed = || get_first_new_name().as_deref() == Some("s3://6");
         wait_for_condition("the later change", is_changed).await?;
+        if random::generate_bool(0.5) {
+            // Its replacement would otherwise be allowed without an option.
+            cluster.destroy_bucket(6, false);
+        }
         drop(slow_bucket);
         wait_for_condition("the slow node's start", || cluster.machines[0].has_started()).await?;
         require(is_changed(), || {

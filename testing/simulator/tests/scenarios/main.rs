@@ -924,7 +924,7 @@ fn merge_that_writes_wait_for_is_published_at_once() {
 
 #[test]
 fn slow_start_does_not_undo_a_later_change_of_log_stores() {
-    assert_seeds_pass(Scenario::SlowStartWithOutdatedBuckets, 4);
+    assert_seeds_pass(Scenario::SlowStartWithOutdatedBuckets, 12);
 }
 
 #[test]
