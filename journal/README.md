@@ -51,6 +51,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 ## Requests and speed
 
 - [The request path: one pool for sockets and SQL](request-path.md)
+- [Cursors that stream](streaming-cursors.md)
 - [The commit path: roofline, profile and threads](commit-path.md)
 - [Threads, timers and connections on the commit path](threading.md)
 - [CPU per commit: a regression, and the compiler's share](cpu-per-commit.md)

@@ -27,6 +27,7 @@ pub async fn start_node(runtime: &Runtime) -> Arc<Node> {
     let store = MemoryStore::create_backends([]);
     let services = NodeServices {
         log_buckets: None,
+        archive: None,
         runtime: runtime.clone(),
         cluster: open_cluster(runtime, &store, 2).await.unwrap(),
         store,
