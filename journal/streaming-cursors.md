@@ -25,6 +25,7 @@ Rust's `libsql` takes a clean end of the body for the end of the rows. So HTTP/1
 
 **Measured.** Two nodes of 2 cores each, on a machine with a load average over 100; `curl` reads a table of 10 million rows, 1.4 GB of JSON, twice through each node.
 The first byte came after 8 and 11 ms at the owner and 20 ms through its peer, and the last after 6-7 s and 9-10 s. The peer's resident size grew by 14 MB.
+Over WebSocket, with a read-only token and two fetches of 1,000 rows in flight, one run each took 8 and 15 ms to the first rows, and 5.7 and 6.7 s to the last.
 In one run beside the stalled readers, three forwarded pipelines of 10 MB took 5 to 9 s, after large writes; a second run had at most 0.6 s. The guess is the bulk connection's wait behind snapshots.
 
 **WebSocket.** Each `fetch_cursor` with a database's token asked the owner with `Describe`, which waits for a store request. A small cursor took 22.9 ms and 295 µs, where `execute` took 11.6 ms and 151 µs.
