@@ -18,7 +18,8 @@ pub async fn run_faults_beside_hot_database() -> Result<(), Failure> {
     let start_bursts = async {
         for _ in 0..BURST_COUNT {
             sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(1))).await;
-            let start_write = |_| start_task(cluster.run_operation(Target::Any, OperationKind::Write, 0));
+            let start_write =
+                |_| start_task(cluster.run_operation(Target::Any, OperationKind::Write, 0));
             cluster.add_pending_operations(join_all((0..WRITES_PER_BURST).map(start_write)));
         }
     };

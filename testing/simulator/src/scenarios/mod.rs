@@ -14,6 +14,7 @@ mod forwarding;
 mod hand_over;
 mod hazards;
 mod history;
+mod hot_database;
 mod idempotency;
 mod idle_databases;
 mod impairments;
@@ -101,6 +102,8 @@ pub enum Scenario {
     LargeCommit,
     /// Random faults under a load whose large writes spill, and commit as layers.
     FaultsBesideSpills,
+    /// Random faults beside bursts of 100 writes to one database.
+    FaultsBesideHotDatabase,
     /// Nodes are killed during transactions that change several regions.
     KilledLargeTransactions,
     /// A write transaction reads a large commit whose record is not durable.
@@ -502,6 +505,7 @@ impl Scenario {
             }
             Self::ZoneLossAfterReturn => limited_links::run_zone_loss_after_return().await,
             Self::FaultsBesideSpills => large_transactions::run_faults_beside_spills().await,
+            Self::FaultsBesideHotDatabase => hot_database::run_faults_beside_hot_database().await,
             Self::KilledLargeTransactions => {
                 large_transactions::run_killed_large_transactions().await
             }

@@ -137,6 +137,13 @@ fn writes_wait_for_merges_past_their_bound() {
 }
 
 #[test]
+fn guarantees_hold_for_records_that_are_encoded_outside_the_write_lock() {
+    let summary = assert_seeds_pass(Scenario::FaultsBesideHotDatabase, 100);
+    let seed_count = summary.coverage.get_count("flotilla_deferred_records_total");
+    assert!(seed_count >= 10, "only {seed_count} seeds deferred a record");
+}
+
+#[test]
 fn guarantees_hold_for_commits_that_spill() {
     let summary = assert_seeds_pass(Scenario::FaultsBesideSpills, 200);
     for event in ["flotilla_large_commits_total", "fault.scratch_write"] {
