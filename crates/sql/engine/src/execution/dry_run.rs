@@ -16,8 +16,10 @@ use crate::job::Job;
 use crate::plan::Plan;
 use crate::stream::Stream;
 
-/// Each holds a thread and a connection.
+/// Only this many writes at the front of a queue have a dry run. The pages of later ones would be evicted before their
+/// turn, and a long queue would never shrink.
 pub(crate) const MAX_DRY_RUNS_PER_DATABASE: usize = 32;
+/// Each holds a thread and a connection.
 pub(crate) const MAX_DRY_RUNS: usize = 128;
 /// Of all dry runs, each of which counts as a database. One that needs more is a scan, which reads ahead.
 pub(crate) const DRY_RUN_MEMORY_LIMITS: MemoryLimits = MemoryLimits {
@@ -50,8 +52,9 @@ impl Engine {
         if database.page_wait_count.get_value() == 0 {
             miss.await;
         }
-        let database_permit = database.dry_run_permits.clone().acquire_owned().await;
-        let permits = (database_permit, self.dry_run_permits.clone().acquire_owned().await);
+        // It lasts until both the dry run and the wait of the job have ended.
+        let database_permit = Arc::new(database.dry_run_permits.clone().acquire_owned().await);
+        let permits = (database_permit.clone(), self.dry_run_permits.clone().acquire_owned().await);
         // A `Database` of its own keeps its memory, its violations of limits, its transaction and its
         // statements from counting as those of the real one.
         let runtime = CancelOnDrop(database.runtime.create_child());
