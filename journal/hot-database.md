@@ -26,8 +26,18 @@ The holders already ran on one thread, as a lock chain. Between two jobs that th
 | One record for several requests | Not built. It would also save the diffs of pages that they share, but a record has one receipt |
 | Change the page map in place, and advance a second map for readers | Not built. It is the next 14 µs |
 
-On a busy machine, where half of the commits reached that count, the CPU time under the lock fell from 116 to 101 µs for each commit, and the node's rose from 353 to 372 µs
-(two builds at the same time, one run). The second job costs a wake-up and cold reads of the pages, so other databases encode their records as before. A store stall also reaches the count, and is harmless.
+Both builds ran at the same time on a machine with a load average of about 100, where about half of the commits reached that count:
+
+| Three pairs for each row | Before | After |
+|---|---|---|
+| CPU time under the lock, µs for each commit | 116, 113, 134 | 101, 105, 107 |
+| CPU time of the node, in those runs | 353, 343, 436 | 372, 371, 397 |
+| CPU time of the node, without the profiler | 265, 312, 271 | 312, 342, 313 |
+| Commits/s, in those runs | 4,280; 3,615; 5,524 | 4,115; 3,599; 5,371 |
+
+So the serial section is shorter, but **no gain in throughput has been measured**: that machine had no idle core for the second job, which costs a wake-up and cold reads of
+the pages. After these runs, records are deferred only while work waits under 1 ms for a thread. A store stall also reaches the count, and is harmless.
+If one database does not pass 8,800 commits/s on a quiet machine, remove it.
 
 ## Lock chains on small nodes
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_budget::{Charge, Kind};
@@ -25,6 +26,8 @@ const PAGES_PER_YIELD: usize = 64;
 /// With this many commits in one store round trip, a database's write lock is held for about half of the time. Its
 /// small records are then encoded in jobs of their own (`journal/hot-database.md`).
 const HOT_DATABASE_COMMIT_COUNT: usize = 48;
+/// Such a job costs a tenth more CPU time, so it needs idle cores, which a longer wait for a thread excludes.
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(1);
 
 pub struct Commit {
     pub base_transaction_id: u64,
@@ -76,8 +79,9 @@ impl Shard {
         let unix_time_ms = self.context.get_unix_time_ms();
         let mut version = Version::clone(&base);
         version.apply_pages(page_count, pages.clone(), &mut reservation);
-        let is_deferred =
-            pending_count >= HOT_DATABASE_COMMIT_COUNT && pages.len() < PAGES_PER_YIELD;
+        let is_deferred = pending_count >= HOT_DATABASE_COMMIT_COUNT
+            && pages.len() < PAGES_PER_YIELD
+            && self.context.runtime.get_scheduling_delay() < MAX_SCHEDULING_DELAY;
         let source = RecordSource {
             name: name.clone(),
             base: base.clone(),
