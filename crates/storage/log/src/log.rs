@@ -201,7 +201,7 @@ impl Log {
     }
 
     /// Returns the latency that a commit would have now. It follows a change within a few uploads, and
-    /// heartbeats keep it current on a node without commits.
+    /// periodic requests keep it current on a node without commits.
     pub fn get_latency(&self) -> Duration {
         let first_pending_time = self.state.lock().batcher.get_first_pending_time();
         let pending_age = first_pending_time.map(|time| self.runtime.get_elapsed_time(time));

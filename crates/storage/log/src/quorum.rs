@@ -228,8 +228,11 @@ impl BucketSet {
 
     /// Returns the value of the last bucket that a quorum waits for. A lower value must be the better one.
     pub fn select_quorum_value<T: Ord + Default>(&self, get_value: impl Fn(&Store) -> T) -> T {
-        let rank =
-            |member: &Member| (member.get_state() != LogBucketState::Up, get_value(&member.store));
+        self.select_member_value(|member| get_value(&member.store))
+    }
+
+    fn select_member_value<T: Ord + Default>(&self, get_value: impl Fn(&Member) -> T) -> T {
+        let rank = |member: &Member| (member.get_state() != LogBucketState::Up, get_value(member));
         let mut values: Vec<_> = self.members.iter().map(rank).collect();
         values.sort_unstable();
         values.into_iter().take(self.quorum_size).map(|(_, value)| value).max().unwrap_or_default()
@@ -240,7 +243,10 @@ impl BucketSet {
         Latencies {
             p25: self.select_quorum_value(|store| store.get_log_latencies().p25),
             p90: self.select_quorum_value(|store| store.get_log_latencies().p90),
-            recent: self.select_quorum_value(|store| store.get_log_latencies().recent),
+            recent: self.select_member_value(|member| match &member.bucket {
+                Some(bucket) => bucket.get_recent_latency(),
+                None => member.store.get_log_latencies().recent,
+            }),
         }
     }
 

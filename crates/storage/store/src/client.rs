@@ -192,6 +192,11 @@ impl Store {
         self.shared.latencies[1][Method::Put as usize].lock().get_latencies()
     }
 
+    /// Returns those of the small requests on this client's pool.
+    pub(crate) fn get_latencies(&self, method: Method) -> Latencies {
+        self.get_latency_tracker(method).lock().get_latencies()
+    }
+
     /// Returns a time that 90% of the small GETs on this client's pool stay within.
     pub fn get_typical_read_latency(&self) -> Duration {
         self.get_latency_tracker(Method::Get).lock().get_p90()

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::StoreConnector;
 use super::identity::Identity;
-use crate::{Store, StoreBackends, StoreError, StoreUrl, TrafficClass};
+use crate::{Method, Store, StoreBackends, StoreError, StoreUrl, TrafficClass};
 
 /// Below the idle timeout of a connection, so that an idle node's next commit finds one.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +43,7 @@ pub struct LogBucket {
     is_down: AtomicBool,
     /// The start of the first upload after the last one that the bucket has stored.
     unanswered_upload_time: Mutex<Option<Duration>>,
+    last_upload_time: Mutex<Option<Duration>>,
 }
 
 impl LogBucket {
@@ -66,6 +67,7 @@ impl LogBucket {
             identity,
             is_down: AtomicBool::new(false),
             unanswered_upload_time: Mutex::default(),
+            last_upload_time: Mutex::default(),
         })
     }
 
@@ -128,6 +130,16 @@ impl LogBucket {
 
     pub fn record_upload_start(&self, now: Duration) {
         self.unanswered_upload_time.lock().get_or_insert(now);
+        *self.last_upload_time.lock() = Some(now);
+    }
+
+    /// Returns that of the latest uploads. No heartbeat comes here, so an idle node has that of its reads of the identity.
+    pub fn get_recent_latency(&self) -> Duration {
+        let (store, last_upload_time) =
+            (self.store.with_class(TrafficClass::Log), *self.last_upload_time.lock());
+        let is_busy = last_upload_time
+            .is_some_and(|time| store.get_runtime().get_elapsed_time(time) < CHECK_INTERVAL);
+        store.get_latencies(if is_busy { Method::Put } else { Method::Get }).recent
     }
 
     pub fn record_upload_success(&self) {
