@@ -33,6 +33,8 @@ A new owner lists the shard's packs once, in the background, which also finds wh
 
 The same fold, with its packs in memory, presents an archive as a bucket, so `verify`, `export` and `list` needed no code of their own.
 
+A recovery at a time takes the revocations from the latest state. A database that was deleted since is not in that, so each base also has the deletions since the previous one. Without them, the recovery from a mass deletion revoked every token.
+
 A recovered cluster reuses sequence numbers, so an archive has the random id of one main bucket. A copy of that bucket that is put back has the same id. An owner detects that only while the archive has a later manifest than its own.
 
 ## Checks

@@ -81,13 +81,20 @@ async fn cluster_is_recovered_with_its_ids_settings_and_valid_tokens() {
     create_items(&source, "shop", 12_000).await;
     create_items(&source, "deleted", 3).await;
     let revoked_token = source.run_command("token create shop").await.expect_success();
+    let old_token = source.run_command("token create deleted").await.expect_success();
     let time = get_timestamp();
+    source.run_command("token revoke deleted").await.expect_success();
+    let last_token = source.run_command("token create deleted").await.expect_success();
     source.run_command("token revoke shop").await.expect_success();
     let token = source.run_command("token create shop").await.expect_success();
     source.run_command("db config shop --max-size 50MiB").await.expect_success();
     source.run_command("db fork shop copy").await.expect_success();
     client.execute_sql("shop", &["DELETE FROM items WHERE id > 7"]).await.unwrap();
     client.delete_database("deleted").await.unwrap();
+    // A revocation waits for a snapshot, after which the last base lacks the first database of that name.
+    for command in ["db create deleted", "token revoke deleted", "db delete deleted --yes"] {
+        source.run_command(command).await.expect_success();
+    }
     let description = client.describe_database("shop").await.unwrap();
     archive.wait_until_complete().await;
 
@@ -107,7 +114,18 @@ async fn cluster_is_recovered_with_its_ids_settings_and_valid_tokens() {
         get_query_status(&drill_client.with_token(Some(revoked_token.trim())), "shop").await,
         401
     );
-    assert_eq!(drill_client.query_integer("deleted", COUNT_ITEMS).await.unwrap(), 3);
+    assert_eq!(
+        drill_client
+            .with_token(Some(last_token.trim()))
+            .query_integer("deleted", COUNT_ITEMS)
+            .await
+            .unwrap(),
+        3
+    );
+    assert_eq!(
+        get_query_status(&drill_client.with_token(Some(old_token.trim())), "deleted").await,
+        401
+    );
     assert_eq!(get_query_status(&drill_client, "copy").await, 404);
     assert_eq!(client.query_integer("shop", COUNT_ITEMS).await.unwrap(), 7);
     drop((drill, source));
@@ -133,6 +151,10 @@ async fn cluster_is_recovered_with_its_ids_settings_and_valid_tokens() {
         .run_command("list --store STORE --timestamp 2999-01-01T00:00:00Z")
         .await
         .expect_failure(1, "up to which the archive is complete");
+    reader
+        .run_command("list --store STORE --timestamp 2001-01-01T00:00:00Z")
+        .await
+        .expect_failure(1, "which begins at");
     reader.run_command("repair --store STORE").await.expect_failure(1, "is an archive");
 
     let (target, output) = archive.recover_cluster("").await;
@@ -165,6 +187,7 @@ async fn interrupted_recovery_serves_nothing_and_continues() {
     for name in ["a", "b", "c"] {
         create_items(&source, name, 100).await;
     }
+    let time = get_timestamp();
     archive.wait_until_complete().await;
     drop(source);
 
@@ -187,7 +210,6 @@ async fn interrupted_recovery_serves_nothing_and_continues() {
         !node.wait_for_exit().await.unwrap().success()
             && node.read_log().contains("no object `cluster`")
     );
-    let time = Timestamp(get_timestamp().0 - 3_600_000);
     target
         .run_command(&format!("{command} --timestamp {time}"))
         .await

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Manifest, PackId, Sequence, ShardId, StoredFormat};
+use crate::{DeletionEvent, Manifest, PackId, Sequence, ShardId, StoredFormat};
 
 /// All keys of an archive follow it, so that no node takes an archive for a cluster.
 pub const ARCHIVE_PREFIX: &str = "archive/";
@@ -13,9 +13,14 @@ pub const PROGRESS_PREFIX: &str = "progress/";
 
 /// Ties an archive to one main bucket. A recovered cluster reuses sequence numbers, and gets another one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimelineId(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct Timeline {
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u64,
+    /// When the first node with an archive started.
+    pub start_time_ms: u64,
+}
 
-impl StoredFormat for TimelineId {
+impl StoredFormat for Timeline {
     const KIND: [u8; 4] = *b"TIML";
     const VERSION: u16 = 4;
 }
@@ -26,6 +31,8 @@ pub struct ArchiveBase {
     pub manifest: Manifest,
     /// Archived packs that neither this base, nor a later base or record, needs.
     pub unused_packs: Vec<PackId>,
+    /// At least those since the previous base, ascending. They have the last revocations of deleted databases.
+    pub deletions: Vec<DeletionEvent>,
 }
 
 impl StoredFormat for ArchiveBase {
@@ -54,7 +61,7 @@ impl StoredFormat for ArchiveProgress {
 /// Marks the target of a recovery until and after its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryMarker {
-    pub timeline: TimelineId,
+    pub timeline: Timeline,
     pub time_ms: Option<u64>,
     /// The archive's progress at the first attempt.
     pub complete_time_ms: Option<u64>,

@@ -547,11 +547,15 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     };
     check_golden_file("segment-list", 4, list);
     check_golden_file("log-history", 4, history);
-    check_golden_file("timeline", 4, TimelineId(7));
+    check_golden_file("timeline", 4, Timeline { id: 7, start_time_ms: 8 });
     check_golden_file(
         "archive-base",
         4,
-        ArchiveBase { manifest: create_manifest(), unused_packs: vec![PACK] },
+        ArchiveBase {
+            manifest: create_manifest(),
+            unused_packs: vec![PACK],
+            deletions: create_history().1.deletions,
+        },
     );
     check_golden_file(
         "archive-chunk",
@@ -562,7 +566,11 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     check_golden_file(
         "recovery",
         4,
-        RecoveryMarker { timeline: TimelineId(7), time_ms: None, complete_time_ms: Some(50) },
+        RecoveryMarker {
+            timeline: Timeline { id: 7, start_time_ms: 8 },
+            time_ms: None,
+            complete_time_ms: Some(50),
+        },
     );
 }
 

@@ -46,7 +46,8 @@ pub(super) async fn open_archive(
         Err(StoreError::NotFound) => return Ok(None),
         result => result?,
     };
-    let recovery = Recovery::open(archive, time.map(|time| time.0)).await?;
+    let recovery =
+        Recovery::open(archive, time.map(|time| time.0)).await.map_err(describe_error)?;
     if let Some(time) = time {
         let end_time = recovery
             .complete_time_ms
@@ -64,7 +65,7 @@ pub(super) fn describe_error(error: RecoveryError) -> anyhow::Error {
     match error {
         RecoveryError::TooEarly { start_time_ms } => {
             anyhow!(
-                "the timestamp is before the start of the archive, which for one shard is {}",
+                "the timestamp is outside the archive, which begins at {} or later",
                 Timestamp(start_time_ms)
             )
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use flotilla_format::archive::{ArchiveBase, BaseKey};
-use flotilla_format::{Manifest, PackId, StoredFormat};
+use flotilla_format::{DeletionEvent, Manifest, PackId, StoredFormat};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::ObjectError;
 use futures::{StreamExt, stream};
@@ -88,9 +88,30 @@ impl BaseWriter<'_> {
             )
             .await?;
         }
+        let (previous, mut deletions) = (self.last_key.map(|key| key.checkpoint), Vec::new());
+        let add_events = |events: &[DeletionEvent]| {
+            deletions.extend(events.iter().filter(|event| Some(event.sequence) > previous).cloned())
+        };
+        if let Err(error) = shard
+            .visit_stored_events(
+                &stored,
+                |step| Some(step.target.last_sequence) > previous,
+                add_events,
+            )
+            .await
+        {
+            // Damage of the history must not stop the archive. It costs only those databases' tokens in a recovery.
+            tracing::warn!(shard = %shard.id, %error, "cannot archive the deletions");
+            deletions.clone_from(&stored.history.deletions);
+        }
         let is_unused = |id: &PackId| !open_packs.contains_key(id) && !manifest.has_pack(*id);
         let unused_packs = self.archived_packs.extract_if(.., is_unused).collect();
-        store.put(&key.format_key(shard.id), ArchiveBase { manifest, unused_packs }.encode()).await;
+        store
+            .put(
+                &key.format_key(shard.id),
+                ArchiveBase { manifest, unused_packs, deletions }.encode(),
+            )
+            .await;
         self.last_key = Some(key);
         Ok(())
     }

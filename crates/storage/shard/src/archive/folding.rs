@@ -6,8 +6,8 @@ use std::sync::Arc;
 use flotilla_budget::{Kind, WriteBudget};
 use flotilla_format::archive::{ArchiveBase, ArchiveChunk, BaseKey, ChunkKey};
 use flotilla_format::{
-    Catalog, Change, DatabaseEntry, DatabaseName, DatabaseSettings, Epoch, Lineage, Manifest,
-    PackId, Record, Sequence, ShardId,
+    Catalog, Change, DatabaseEntry, DatabaseName, DatabaseSettings, DeletionEvent, Epoch, Lineage,
+    Manifest, PackId, Record, Sequence, ShardId,
 };
 use flotilla_pages::{PackSet, PackWriter, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -21,6 +21,9 @@ use crate::contents::ShardContents;
 const MAX_CONCURRENT_CHUNKS: usize = 8;
 /// A chunk whose records are all this much later than a time is followed by none with an earlier record.
 const MAX_LOGGING_DELAY_MS: u64 = 2000;
+
+/// The state of a new shard, which is not stored. A first snapshot can precede the first base.
+const EMPTY_BASE: BaseKey = BaseKey { version: 0, checkpoint: Sequence::ZERO, time_ms: 0 };
 
 pub struct RecoveredShard {
     pub manifest: Manifest,
@@ -64,21 +67,27 @@ pub(super) async fn fold_shard(
     let bases = list_bases(archive, shard).await;
     let (first_base, last_base) =
         bases.first().zip(bases.last()).ok_or(RecoveryError::NoBase(shard))?;
-    let base = match time_ms {
-        Some(time_ms) => {
-            bases.iter().rfind(|base| base.time_ms <= time_ms || base.checkpoint == Sequence::ZERO)
-        }
-        None => Some(last_base),
-    };
-    let base = base.ok_or(RecoveryError::TooEarly { start_time_ms: first_base.time_ms })?;
+    let base = *bases
+        .iter()
+        .rfind(|base| time_ms.is_none_or(|time_ms| base.time_ms <= time_ms))
+        .unwrap_or(&EMPTY_BASE);
     let (chunks, packs) =
         futures::join!(list_chunks(archive, shard, base.checkpoint), list_packs(archive, shard));
+    if base == EMPTY_BASE
+        && ChunkKey::find_contiguous_end(&chunks, Sequence::ZERO) < first_base.checkpoint
+    {
+        return Err(RecoveryError::TooEarly { start_time_ms: first_base.time_ms });
+    }
     let source = ShardSource { archive, page_store, shard, chunks, packs };
-    let mut replay = source.replay_base(*base, time_ms).await?;
-    let has_gap = base != last_base && replay.has_missing_pack
+    let mut replay = source.replay_base(base, time_ms).await?;
+    let has_gap = base != *last_base && replay.has_missing_pack
         || !replay.has_passed_time && replay.last_sequence < last_base.checkpoint;
     if time_ms.is_some() && !is_mutated(Mutation::RecoverRevokedTokens) {
-        replay.apply_revocations(source.replay_base(*last_base, None).await?, archive).await?;
+        let later_bases =
+            &bases[bases.partition_point(|other| other.checkpoint <= base.checkpoint)..];
+        replay
+            .apply_revocations(source.replay_base(*last_base, None).await?, &source, later_bases)
+            .await?;
     }
     let manifest = replay.write_manifest(output).await;
     let archived_packs = manifest.pack_sizes.iter().filter(|(id, _)| id.epoch < manifest.epoch);
@@ -88,12 +97,16 @@ pub(super) async fn fold_shard(
 
 impl ShardSource<'_> {
     async fn replay_base(&self, key: BaseKey, time_ms: Option<u64>) -> Result<Replay, PageError> {
-        let base = self
-            .archive
-            .read_value::<ArchiveBase>(&key.format_key(self.shard))
-            .await?
-            .value
-            .manifest;
+        let base = match key {
+            EMPTY_BASE => Manifest::default(),
+            _ => {
+                self.archive
+                    .read_value::<ArchiveBase>(&key.format_key(self.shard))
+                    .await?
+                    .value
+                    .manifest
+            }
+        };
         let packs = PackSet::new(self.shard, self.page_store.clone());
         self.packs.iter().for_each(|(id, size)| packs.register_pack(*id, *size as u32));
         let contents = ShardContents::load_snapshot(&packs, &WriteBudget::new(u64::MAX), &base);
@@ -179,12 +192,15 @@ impl Replay {
         Ok(self.contents.apply_record(&self.packs, record, 0, Some(&mut charge))?)
     }
 
-    /// Gives each database the revocations of `latest`. One that has vanished without a trace loses all its tokens.
+    /// Gives each database the revocations that it has in `latest`, or had at its last deletion, which one of
+    /// `later_bases` records. One that is in neither loses all its tokens.
     async fn apply_revocations(
         &mut self,
         mut latest: Self,
-        archive: &Store,
+        source: &ShardSource<'_>,
+        later_bases: &[BaseKey],
     ) -> Result<(), PageError> {
+        let ShardSource { archive, shard, .. } = *source;
         self.contents.load_databases(&self.packs, None).await?;
         latest.contents.load_databases(&latest.packs, None).await?;
         let deleted = latest.contents.deletions.iter().map(|event| event.metadata);
@@ -193,6 +209,27 @@ impl Replay {
         let mut settings: BTreeMap<_, _> =
             databases.map(|database| (database.id.get_lineage(), database.settings)).collect();
         settings.extend(latest.settings);
+        let lineages =
+            self.contents.databases.values().map(|database| database.metadata.id.get_lineage());
+        let mut missing: BTreeSet<_> =
+            lineages.filter(|lineage| !settings.contains_key(lineage)).collect();
+        let reads =
+            stream::iter(Vec::from_iter(later_bases.iter().rev().copied())).map(|key| async move {
+                archive.read_value::<ArchiveBase>(&key.format_key(shard)).await
+            });
+        let mut reads = reads.buffered(MAX_CONCURRENT_CHUNKS);
+        while !missing.is_empty()
+            && let Some(base) = reads.next().await
+        {
+            // If the last event is a reversal, the deletion after it is unknown.
+            for DeletionEvent { metadata, is_reversal, .. } in
+                base?.value.deletions.into_iter().rev()
+            {
+                if missing.remove(&metadata.id.get_lineage()) && !is_reversal {
+                    settings.insert(metadata.id.get_lineage(), metadata.settings);
+                }
+            }
+        }
         for database in self.contents.databases.values_mut().map(|database| &mut database.metadata)
         {
             match settings.get(&database.id.get_lineage()) {

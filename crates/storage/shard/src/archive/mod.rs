@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_format::archive::{
-    ArchiveProgress, BaseKey, ChunkKey, PROGRESS_PREFIX, TIMELINE_KEY, TimelineId,
+    ArchiveProgress, BaseKey, ChunkKey, PROGRESS_PREFIX, TIMELINE_KEY, Timeline,
 };
 use flotilla_format::keys::{CLUSTER_KEY, format_pack_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{ClusterRecord, Epoch, PackId, Sequence, ShardId, StoredFormat};
@@ -50,14 +50,19 @@ pub enum TimelineError {
 /// Makes an empty `archive` that of the cluster in `store`. Call it on `Pool::Background`.
 pub async fn check_timeline(store: &Store, archive: &Store) -> Result<(), TimelineError> {
     let read_or_create =
-        async |store: &Store, id: TimelineId| match store.read_value(TIMELINE_KEY).await {
+        async |store: &Store, timeline: Timeline| match store.read_value(TIMELINE_KEY).await {
             Err(ObjectError::Missing(_)) => {
-                Ok(store.swap_value(TIMELINE_KEY, None, id).await?.into_current().value)
+                Ok(store.swap_value(TIMELINE_KEY, None, timeline).await?.into_current().value)
             }
             result => result.map(|stored| stored.value),
         };
-    let id = read_or_create(store, TimelineId(store.get_runtime().generate_random_u64())).await?;
-    (read_or_create(archive, id).await? == id).then_some(()).ok_or(TimelineError::OtherCluster)
+    let runtime = store.get_runtime();
+    let (id, start_time_ms) =
+        (runtime.generate_random_u64(), runtime.get_unix_time().as_millis() as u64);
+    let timeline = read_or_create(store, Timeline { id, start_time_ms }).await?;
+    (read_or_create(archive, timeline).await? == timeline)
+        .then_some(())
+        .ok_or(TimelineError::OtherCluster)
 }
 
 /// Archives the shards of one incarnation.
@@ -210,17 +215,19 @@ impl Archiver {
         .await;
     }
 
+    /// A report keeps the shards that the node has had, whose next owners may not have reported yet.
     async fn write_progress(&self, key: &str) {
+        let stored = self.store.read_value::<ArchiveProgress>(key).await;
+        let mut times =
+            BTreeMap::from_iter(stored.map(|stored| stored.value.0).unwrap_or_default());
         loop {
             self.context.runtime.sleep(self.period / 2).await;
-            let get_time = |((shard, _), archive): (&(ShardId, Epoch), &Arc<ShardArchive>)| {
-                (*shard, archive.complete_time_ms.load(Relaxed))
-            };
-            let progress = ArchiveProgress(self.archives.lock().iter().map(get_time).collect());
-            // A node that has given its shards away leaves its last report, which is still true.
-            if progress.0.iter().any(|(_, time_ms)| *time_ms > 0) {
-                self.store.put_if(key, progress.encode(), PutCondition::None).await;
+            for ((shard, _), archive) in self.archives.lock().iter() {
+                let time_ms = times.entry(*shard).or_default();
+                *time_ms = archive.complete_time_ms.load(Relaxed).max(*time_ms);
             }
+            let progress = ArchiveProgress(times.clone().into_iter().collect());
+            self.store.put_if(key, progress.encode(), PutCondition::None).await;
         }
     }
 

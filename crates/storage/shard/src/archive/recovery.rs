@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::archive::{
-    ArchiveProgress, PROGRESS_PREFIX, RecoveryMarker, TIMELINE_KEY, TimelineId,
+    ArchiveProgress, PROGRESS_PREFIX, RecoveryMarker, TIMELINE_KEY, Timeline,
 };
 use flotilla_format::keys::{CLUSTER_KEY, MANIFEST_PREFIX, NODE_PREFIX, format_manifest_key};
 use flotilla_format::{ClusterRecord, ShardId};
@@ -56,7 +56,7 @@ pub struct Recovery {
     pub cluster_bytes: Bytes,
     /// The archive has every change that was acknowledged before this Unix time. `None` until each shard has reported.
     pub complete_time_ms: Option<u64>,
-    timeline: TimelineId,
+    timeline: Timeline,
     time_ms: Option<u64>,
     archive: Store,
     page_store: Arc<PageStore>,
@@ -65,8 +65,12 @@ pub struct Recovery {
 
 impl Recovery {
     /// Selects the state at the Unix time `time_ms`, or the latest one.
-    pub async fn open(archive: Store, time_ms: Option<u64>) -> Result<Arc<Self>, ObjectError> {
-        let timeline = archive.read_value(TIMELINE_KEY).await?.value;
+    pub async fn open(archive: Store, time_ms: Option<u64>) -> Result<Arc<Self>, RecoveryError> {
+        let timeline @ Timeline { start_time_ms, .. } =
+            archive.read_value(TIMELINE_KEY).await?.value;
+        if time_ms.is_some_and(|time_ms| time_ms < start_time_ms) {
+            return Err(RecoveryError::TooEarly { start_time_ms });
+        }
         let cluster = archive
             .get(CLUSTER_KEY, None)
             .await

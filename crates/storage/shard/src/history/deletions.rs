@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use flotilla_format::{Change, DatabaseName, DeletionEvent, Receipt, Sequence};
+use flotilla_format::{
+    Change, DatabaseName, DeletionEvent, HistoryRef, Manifest, Receipt, Sequence, StepLocation,
+};
+use flotilla_store::ObjectError;
 use futures::{StreamExt, stream};
 
 use super::HistoryError;
@@ -41,6 +44,25 @@ pub(crate) fn describe_event(
 }
 
 impl Shard {
+    /// Visits the events of the steps that are `is_selected`, and then those of `manifest` itself, in order.
+    pub(crate) async fn visit_stored_events(
+        &self,
+        Manifest { history, .. }: &Manifest,
+        is_selected: impl Fn(&HistoryRef<StepLocation>) -> bool,
+        mut visit_events: impl FnMut(&[DeletionEvent]),
+    ) -> Result<(), ObjectError> {
+        let steps = Vec::from_iter(history.deletion_steps.iter().copied().filter(is_selected));
+        let reads = stream::iter(steps).map(|step| async move {
+            self.create_step_search(&self.context.store).read_object(step).await
+        });
+        let mut reads = reads.buffered(MAX_CONCURRENT_STEPS);
+        while let Some(step) = reads.next().await {
+            visit_events(&step?.deletions);
+        }
+        visit_events(&history.deletions);
+        Ok(())
+    }
+
     /// Returns those whose name `is_selected`, by name and then from the oldest deletion on, as of the last logged
     /// record. Call it on `Pool::Background`.
     pub async fn list_deleted_databases(
@@ -60,16 +82,8 @@ impl Shard {
             add_events(&state.contents.deletions);
             (self.get_manifest(), state.contents.sequence)
         };
-        add_events(&manifest.history.deletions);
-        let steps =
-            manifest.history.deletion_steps.iter().filter(|step| step.end_time_ms >= start_time_ms);
-        let reads = stream::iter(Vec::from_iter(steps.copied())).map(|step| async move {
-            self.create_step_search(&self.context.store).read_object(step).await
-        });
-        let mut reads = reads.buffered(MAX_CONCURRENT_STEPS);
-        while let Some(step) = reads.next().await {
-            add_events(&step?.deletions);
-        }
+        self.visit_stored_events(&manifest, |step| step.end_time_ms >= start_time_ms, add_events)
+            .await?;
         let events = Vec::from_iter(events.into_values());
         let mut databases = Vec::new();
         for events in events.chunk_by(|left, right| left.name == right.name) {

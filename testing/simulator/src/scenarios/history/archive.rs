@@ -241,9 +241,18 @@ pub async fn run_bucket_loss() -> Result<(), Failure> {
     require(bytes < steady_bytes * 3 / 2 && !cluster.machines.iter().any(has_warning), || {
         format!("the archive has {bytes} bytes, and had {steady_bytes}, or it is still behind")
     })?;
-    // The last seconds follow a takeover.
-    cluster.machines[random::generate_integer(0..3)].kill();
-    run_load(random::generate_duration(Duration::ZERO..2 * MAX_LOSS)).await?;
+    // The last seconds follow a takeover, and the moves back to the node.
+    let (machine, earlier_time) =
+        (&cluster.machines[random::generate_integer(0..3)], read_complete_time(cluster).await);
+    machine.kill();
+    machine.start();
+    for _ in 0..random::generate_integer(0..20) {
+        run_load(Duration::from_secs(1)).await?;
+        let time = read_complete_time(cluster).await;
+        require(time >= earlier_time, || {
+            format!("the archive is complete until {time:?}, and was until {earlier_time:?}")
+        })?;
+    }
     let start_time = Timestamp((get_true_unix_time() - MAX_LOSS).as_millis() as u64);
     destroy_main_bucket(cluster).await;
     let complete_time = read_complete_time(cluster).await.unwrap_or(Timestamp(0));

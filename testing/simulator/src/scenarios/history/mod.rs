@@ -5,10 +5,14 @@ mod client;
 mod timeline;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use flotilla_format::ShardId;
+use flotilla_format::keys::format_pack_key;
 use flotilla_node::Operation;
+use flotilla_store::ObjectEntry;
 use futures::future::{join, join3, try_join_all};
 
 use self::client::DatabaseClient;
@@ -28,6 +32,8 @@ const TIMELINE_COUNT: usize = 3;
 const FINAL_SAMPLE_COUNT: usize = 12;
 /// An index and a section for each segment of a snapshot period and of a retirement.
 const MAX_TAKEOVER_READS: usize = 2 * (10 + 16);
+/// Less than one row.
+const MAX_METADATA_BYTES: u64 = 2000;
 const MINUTE: Duration = Duration::from_secs(60);
 
 async fn create_timelines(cluster: &Cluster, count: usize) -> Result<Vec<Timeline<'_>>, String> {
@@ -119,11 +125,11 @@ async fn read_history_under_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Re
     check_random_times(&timelines).await
 }
 
-fn count_stored_bytes(cluster: &Cluster) -> u64 {
-    let objects = ["layers/", "segments/", "blobs/"]
+fn list_stored_objects(cluster: &Cluster) -> Vec<ObjectEntry> {
+    ["layers/", "segments/", "blobs/"]
         .into_iter()
-        .flat_map(|prefix| cluster.store.list_objects(prefix));
-    objects.map(|object| object.size).sum()
+        .flat_map(|prefix| cluster.store.list_objects(prefix))
+        .collect()
 }
 
 async fn update_rows(
@@ -169,7 +175,11 @@ pub async fn run_history_expiry() -> Result<(), Failure> {
                 let mut peak = 0;
                 for _ in 0..60 {
                     sleep(Duration::from_secs(4)).await;
-                    peak = count_stored_bytes(cluster).max(peak);
+                    peak = list_stored_objects(cluster)
+                        .iter()
+                        .map(|object| object.size)
+                        .sum::<u64>()
+                        .max(peak);
                 }
                 peak_bytes.push(peak);
             };
@@ -188,9 +198,21 @@ pub async fn run_history_expiry() -> Result<(), Failure> {
             timeline.client.execute(Operation::Delete).await.map_err(|error| error.to_string())?;
         }
         sleep(5 * MINUTE).await;
-        // The responses for the writes' keys stay for seven minutes.
-        let bytes = count_stored_bytes(cluster);
-        require(bytes < peak_bytes[2] / 100, || format!("{bytes} bytes remain of {peak_bytes:?}"))
+        // The responses for the writes' keys have a retention of their own, and the workload's database remains.
+        let mut needed_keys = BTreeSet::new();
+        for shard in (0..cluster.config.shard_count).map(ShardId) {
+            let pack_sizes = cluster.read_manifest(shard).unwrap_or_default().pack_sizes;
+            needed_keys.extend(pack_sizes.into_iter().map(|(id, _)| format_pack_key(shard, id)));
+        }
+        let mut objects = list_stored_objects(cluster);
+        objects.retain(|object| !needed_keys.contains(&object.key));
+        let bytes: u64 = objects.iter().map(|object| object.size).sum();
+        require(bytes < MAX_METADATA_BYTES, || {
+            format!("{bytes} bytes that no manifest names remain: {objects:?}")
+        })?;
+        let databases = (0..cluster.config.shard_count)
+            .flat_map(|shard| cluster.list_stored_databases(ShardId(shard)));
+        require(databases.count() == 1, || "a manifest still has a deleted database".to_owned())
     })
     .await
 }
