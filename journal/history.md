@@ -13,8 +13,8 @@ The history had to be exact to the commit, upload nothing twice, add nothing to 
 | Keep a base every ten minutes | Saves most old packs. By calculation a database with 100 commits a second then replays 60,000 records and 240 MB, where the aim is 1 s. Not built |
 | **Keep every snapshot's base, and delay all deletions** | Chosen. A restore replays at most one snapshot period, at any age. It costs the storage of all packs, about one byte per payload byte beside the segments' one |
 
-A snapshot stores a *step* beside its layers: the manifest that it replaces, and the logs with the records up to its own checkpoint. The step is one more PUT. Inside the layers' pack it would save that,
-but count as garbage there, and start rewrites in shards with small snapshots.
+A snapshot stores a *step* beside its layers: the manifest that it replaces, and the logs with the records up to its own checkpoint. As an object of its own, it raised the standard load from 0.246 to 0.253 store writes per commit.
+It now follows the layers in their pack, where it counts as garbage. Its effect on rewrites was not measured.
 
 A step cannot name its sections, because a snapshot may precede the segment with its records by eight seconds, and waiting would delay the release of memory. So each log has a history of its own:
 every 16 periods, checkpointed segments move from the node record to a list, with the last sequence number of each shard so far. The node record and the seal did not change.

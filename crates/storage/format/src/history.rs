@@ -64,8 +64,10 @@ pub trait HistoryObject: StoredFormat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepLocation {
-    /// The pack that consists of the step.
+    /// The step follows the layers of its snapshot, which saves a write.
     pub pack: PackId,
+    pub offset: u32,
+    pub length: u32,
     pub last_sequence: Sequence,
 }
 
@@ -129,7 +131,7 @@ pub struct HistoryStep {
     /// Each incarnation with records after `checkpoint`, and its last one, from oldest to newest.
     pub logs: Vec<(IncarnationId, Sequence)>,
     pub lost: LostRecords,
-    /// Sorted. All that the step needs, its own, and those that a sweep has found. Those that the next step lacks are
+    /// Sorted. All that the step needs, and those that a sweep has found. Those that the next step lacks, and its own, are
     /// deleted when this one expires.
     pub packs: Vec<PackId>,
     pub deletions: Vec<DeletionEvent>,

@@ -509,8 +509,10 @@ fn create_history() -> (Manifest, HistoryStep) {
         page_count,
     }];
     let mut steps = HistoryIndex::default();
-    let reference =
-        steps.push_reference(50, StepLocation { pack: PACK, last_sequence: Sequence(10) });
+    let reference = steps.push_reference(
+        50,
+        StepLocation { pack: PACK, offset: 100, length: 200, last_sequence: Sequence(10) },
+    );
     let step = HistoryStep {
         previous: steps.clone(),
         checkpoint: manifest.checkpoint,

@@ -14,7 +14,7 @@ use flotilla_pages::{Layers, PackSet, PackWriter, Version};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{PutCondition, PutOutcome, StoredObject, Versioned};
-use futures::future::join3;
+use futures::future::join;
 
 use crate::backlog::RecordCharges;
 use crate::receipts::ReceiptCut;
@@ -189,13 +189,15 @@ impl Shard {
             cut.databases.iter().map(|database| database.metadata.last_commit_at_ms).max();
         let deletions = std::mem::take(&mut cut.deletions);
         let step = self.write_history_step(
+            &mut writer,
             &stored.manifest,
             cut.sequence,
             last_commit_ms.unwrap_or(0),
             deletions,
         );
-        let (history, flushed_bytes, _) =
-            join3(step, writer.finish(), self.write_receipts(&mut cut.receipts)).await;
+        let history = step.await;
+        let (flushed_bytes, _) =
+            join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
         context.log.wait_until_durable(cut.last_lsn).await;
 
         context.compactor.record_flush(flushed_bytes);

@@ -31,5 +31,5 @@ pub(crate) async fn read_log_history(
 
 /// A list is stored among the segments, so that the deletion of a whole log finds one that no history names.
 fn create_list_search(store: &Store, incarnation: IncarnationId) -> HistorySearch<SegmentList> {
-    HistorySearch::new(store.clone(), move |id| format_segment_key(incarnation, id))
+    HistorySearch::new(store.clone(), move |id| (format_segment_key(incarnation, id), None))
 }

@@ -1,12 +1,15 @@
 //! Finds the objects of a `HistoryIndex`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use flotilla_format::{FormatError, HistoryIndex, HistoryObject, HistoryRef};
-use flotilla_store::{ObjectError, Store};
+use flotilla_store::{ObjectError, Store, decode_object};
 use parking_lot::Mutex;
 
+/// A key, and a range unless it is the whole object.
+type ObjectLocation = (String, Option<Range<u64>>);
 type Reference<O> = HistoryRef<<O as HistoryObject>::Target>;
 
 /// The objects between it and the previous reference of its index are out of reach too.
@@ -24,24 +27,26 @@ impl<T> From<UnreadableObject<T>> for ObjectError {
 /// It keeps the objects that it has read, so consecutive searches read each once.
 pub struct HistorySearch<O: HistoryObject> {
     store: Store,
-    format_key: Box<dyn Fn(O::Target) -> String + Send + Sync>,
+    locate_object: Box<dyn Fn(O::Target) -> ObjectLocation + Send + Sync>,
     objects: Mutex<BTreeMap<u64, Arc<O>>>,
 }
 
 impl<O: HistoryObject> HistorySearch<O> {
     pub fn new(
         store: Store,
-        format_key: impl Fn(O::Target) -> String + Send + Sync + 'static,
+        locate_object: impl Fn(O::Target) -> ObjectLocation + Send + Sync + 'static,
     ) -> Self {
-        Self { store, format_key: Box::new(format_key), objects: Mutex::default() }
+        Self { store, locate_object: Box::new(locate_object), objects: Mutex::default() }
     }
 
     pub async fn read_object(&self, reference: Reference<O>) -> Result<Arc<O>, ObjectError> {
         if let Some(object) = self.objects.lock().get(&reference.number) {
             return Ok(object.clone());
         }
-        let key = (self.format_key)(reference.target);
-        let object = Arc::new(self.store.read_value::<O>(&key).await?.value);
+        let (key, range) = (self.locate_object)(reference.target);
+        let stored =
+            self.store.get(&key, range).await.ok_or_else(|| ObjectError::Missing(key.clone()))?;
+        let object = Arc::new(decode_object::<O>(&key, &stored.bytes)?);
         // It also ends every search, since each read then leads to lower numbers.
         let previous = object.get_previous_index().get_references();
         let last_number = previous.last().map_or(0, |last| last.number);

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flotilla_format::keys::format_pack_key;
-use flotilla_format::{HistoryStep, Manifest, PackId};
+use flotilla_format::{HistoryRef, HistoryStep, Manifest, PackId, StepLocation};
 use flotilla_log::HistorySearch;
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -82,7 +82,10 @@ impl Shard {
             let last_step = &mut self.history.lock().last_step;
             // A snapshot may have stored a later step meanwhile.
             last_step.get_or_insert_with(|| {
-                (last.number, Arc::new(step.packs.iter().copied().collect()))
+                (
+                    last.number,
+                    Arc::new(step.packs.iter().copied().chain([last.target.pack]).collect()),
+                )
             });
         }
         let mut cursor = self.history.lock().cursor;
@@ -90,7 +93,7 @@ impl Shard {
             && let Some((reference, step)) =
                 cursor.take_expired(&search, &history.steps, history.start_time_ms).await
         {
-            self.delete_step(&search, reference.number, &step).await;
+            self.delete_step(&search, reference, &step).await;
         }
         self.history.lock().cursor = cursor;
     }
@@ -99,7 +102,7 @@ impl Shard {
     async fn delete_step(
         &self,
         search: &HistorySearch<HistoryStep>,
-        number: u64,
+        HistoryRef { number, target, .. }: HistoryRef<StepLocation>,
         step: &HistoryStep,
     ) {
         // In this order: a step that the manifest lacks has only packs of `open_packs`, and later ones.
@@ -115,7 +118,9 @@ impl Shard {
             open_packs.contains(id)
                 || next.as_ref().is_some_and(|(_, next)| next.packs.binary_search(id).is_ok())
         };
-        self.delete_packs(step.packs.iter().copied().filter(|id| !is_needed(id)).collect());
+        self.delete_packs(
+            step.packs.iter().copied().chain([target.pack]).filter(|id| !is_needed(id)).collect(),
+        );
     }
 
     fn delete_packs(&self, packs: Vec<PackId>) {

@@ -87,6 +87,8 @@ impl Shard {
 
     pub(crate) fn create_step_search(&self, store: &Store) -> HistorySearch<HistoryStep> {
         let id = self.id;
-        HistorySearch::new(store.clone(), move |step: StepLocation| format_pack_key(id, step.pack))
+        HistorySearch::new(store.clone(), move |StepLocation { pack, offset, length, .. }| {
+            (format_pack_key(id, pack), Some(offset.into()..u64::from(offset) + u64::from(length)))
+        })
     }
 }

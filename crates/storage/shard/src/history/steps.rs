@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use flotilla_format::{
-    Catalog, DeletionEvent, HistoryStep, Manifest, PackId, Sequence, ShardHistory, StepLocation,
+    Catalog, DeletionEvent, HistoryStep, LayerRef, Manifest, Sequence, ShardHistory, StepLocation,
     StoredFormat,
 };
+use flotilla_pages::PackWriter;
 
 use crate::Shard;
 
@@ -38,9 +39,11 @@ impl Shard {
     }
 
     /// Returns the history of the manifest that follows `base` with the checkpoint `last_sequence`. `deletions` are
-    /// those between the two, and no commit up to there is after `last_commit_ms`. Call it under the lock of `stored`.
+    /// those between the two, and no commit up to there is after `last_commit_ms`. The step is stored once `writer`
+    /// has finished. Call it under the lock of `stored`.
     pub(crate) async fn write_history_step(
         &self,
+        writer: &mut PackWriter<'_>,
         base: &Manifest,
         last_sequence: Sequence,
         last_commit_ms: u64,
@@ -51,8 +54,6 @@ impl Shard {
             return history;
         }
         let now_ms = context.get_unix_time_ms();
-        let id = PackId { epoch: self.epoch, id: context.runtime.generate_random_u64() };
-        let pack = self.packs.open_pack(id, 0);
         let mut packs = BTreeSet::from_iter(self.packs.open_all_packs().into_keys());
         for file in &base.receipt_files {
             packs.remove(&file.pack);
@@ -72,16 +73,18 @@ impl Shard {
             .iter()
             .map(|event| event.unix_time_ms)
             .fold(now_ms.max(last_commit_ms), u64::max);
-        let reference =
-            history.steps.push_reference(end_time_ms, StepLocation { pack: id, last_sequence });
         history.deletions.extend(deletions);
         if history.deletions.len() >= MAX_MANIFEST_DELETIONS {
             step.deletions = std::mem::take(&mut history.deletions);
-            history.deletion_steps.push(reference);
         }
-        let bytes = step.encode();
-        metrics::counter!("flotilla_history_step_bytes_total").increment(bytes.len() as u64);
-        context.checkpoint_store.put(pack.get_key(), bytes).await;
+        let LayerRef { pack, offset, length, .. } =
+            writer.add_extent(&step.encode()).await.reference;
+        metrics::counter!("flotilla_history_step_bytes_total").increment(length.into());
+        let reference = history
+            .steps
+            .push_reference(end_time_ms, StepLocation { pack, offset, length, last_sequence });
+        history.deletion_steps.extend((!step.deletions.is_empty()).then_some(reference));
+        packs.insert(pack);
         self.history.lock().last_step = Some((reference.number, packs.into()));
         history
     }
