@@ -206,6 +206,8 @@ pub enum Scenario {
     MergesAboveDamage,
     /// Updates of more data than the caches hold, and then deletions.
     AgedLoad,
+    /// 1,500 updates queue for one database that exceeds the caches.
+    QueueOfColdUpdates,
     /// A database is overwritten while its merges cannot download.
     WritesAheadOfMerges,
     /// The writes of a small database wait for a merge that is too small for a manifest of its own.
@@ -569,6 +571,7 @@ impl Scenario {
             Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,
             Self::AgedLoad => limited_links::run_aged_load().await,
+            Self::QueueOfColdUpdates => limited_links::run_queue_of_cold_updates().await,
             Self::WritesAheadOfMerges => compaction::run_writes_ahead_of_merges().await,
             Self::SmallDatabaseAheadOfMerges => {
                 compaction::run_small_database_ahead_of_merges().await

@@ -96,6 +96,11 @@ fn compaction_keeps_up_beside_cache_misses() {
 }
 
 #[test]
+fn long_queue_of_cold_updates_fetches_side_by_side() {
+    assert_seeds_pass(Scenario::QueueOfColdUpdates, 2);
+}
+
+#[test]
 fn idle_databases_survive_faults() {
     let summary = assert_seeds_pass(Scenario::CatalogUnderFaults, 100);
     for event in

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_format::{DatabaseEntry, ShardId};
 use flotilla_node::Operation;
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use futures::{StreamExt, stream};
 
 use super::dataset::{Dataset, MEAN_PAYLOAD_BYTES, Write, format_database_name};
@@ -13,7 +13,7 @@ use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::executor::{get_time, random, sleep};
 use crate::failure::{Failure, require};
-use crate::scenarios::script::run_script;
+use crate::scenarios::script::{measure_duration, require_duration, run_script};
 use crate::statistics::get_statistics;
 
 /// A tenth of the databases, caches and rates of the aged benchmark, at a quarter of its snapshot period and
@@ -110,4 +110,30 @@ fn compute_stored_ratio(cluster: &Cluster, entries: &[DatabaseEntry]) -> f64 {
     let stored_bytes: u64 = cluster.store.list_objects("").iter().map(|object| object.size).sum();
     let sizes = entries.iter().map(|entry| u64::from(entry.page_count * entry.page_size));
     stored_bytes as f64 / sizes.sum::<u64>() as f64
+}
+
+/// Updates queue for a database that exceeds the caches, as after a pause. Their pages together exceed the caches too,
+/// so each must be fetched shortly before its turn. Otherwise they take almost 8 s.
+pub async fn run_queue_of_cold_updates() -> Result<(), Failure> {
+    const DATABASE_BYTES: usize = 100_000_000;
+    const UPDATE_COUNT: usize = 1500;
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.snapshot_period = SNAPSHOT_PERIOD;
+    (config.node.disk_cache_bytes, config.node.memory_cache_bytes) = (4 << 20, 8 << 20);
+    run_script(config, async |cluster| {
+        let dataset = Dataset::create(cluster, 1, SMALL_BYTES).await?;
+        for _ in 0..DATABASE_BYTES / MEAN_PAYLOAD_BYTES / 200 {
+            let result =
+                dataset.send_write(cluster, Target::Any, 0, Write::Insert { row_count: 200 });
+            result.await.map_err(|error| error.message)?;
+        }
+        sleep(4 * SNAPSHOT_PERIOD).await;
+        let updates = (0..UPDATE_COUNT)
+            .map(|_| dataset.send_write(cluster, Target::Any, 0, Write::UpdateRandomRow));
+        let (result, duration) = measure_duration(try_join_all(updates)).await;
+        result.map_err(|error| error.message)?;
+        tracing::info!(?duration, "the updates have ended");
+        require_duration("the queue of updates", duration, Duration::from_secs(5))
+    })
+    .await
 }

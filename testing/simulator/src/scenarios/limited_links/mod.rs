@@ -7,7 +7,7 @@ mod load;
 
 use std::time::Duration;
 
-pub use self::aging::run_aged_load;
+pub use self::aging::{run_aged_load, run_queue_of_cold_updates};
 pub use self::fault_sequence::run_fault_sequence;
 use self::load::{CLIENT_TIMEOUT, LoadConfig, SLOW_COMMIT_TIME, run_under_load};
 use super::script::{require_duration, wait_for_condition};
