@@ -58,6 +58,9 @@ A release build, with the whole standard load beside the tail (`long-tail --loca
 
 So the difference between the starts is below this machine's noise. A first commit takes three round trips in a row: the block, the layer and the log.
 
+With 1,000,000 on each of two nodes, the longest commit after a kill took 1.04 s, with the detection. The run with 10,000 is no baseline, since the machine was overloaded then.
+On the survivor, pages of 10, 1,000 and 10,000 names took 20-42, 28-217 and 876 ms. A page with a prefix or a start read one block for each shard that lacked it in its cache, and about one for each further 80 names.
+
 ## Eviction
 
 Idle databases first left memory after a snapshot period without a request. So `db check` at 10,000 a second would have kept up to 800,000 loaded, while a quiet node
@@ -71,6 +74,8 @@ that is over the budget lowers each shard to an equal share. Names hash evenly, 
 `verify` held the whole catalog of 32 shards. It now checks the live bytes in one pass, and then reads a view for each range of 64 blocks, which replays the shard's records again.
 `db check` and `db migrate` held every description of the listing. Reading each history again in a second pass would need no storage, but a further request
 for each database, so the names go to a temporary file. A migration also kept the name of every database in which it had succeeded.
+
+`db check` peaked at 53 MiB for 10,175 databases and at 58 MiB for 111,111. `verify` peaked at 422 MiB for 25,000, and at 541 MiB in the first 240 s for 2,000,000, after which it was stopped. It needs a GET for each database.
 
 ## Limits
 

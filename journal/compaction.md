@@ -68,8 +68,28 @@ Merging at the miss, from the bytes just fetched, was not built. By calculation 
 | CPU per commit | 5.8 ms | 9.2 ms | 4.9 ms | 5.7 ms |
 | Loads of a small database with over 3 GETs | | | 0.5% | 0.8% |
 
-No commit to a small database failed. The run was ended after 13 minutes of its final check, so it has no verified result, p99 or stored bytes. That check scans the large database at about 110 GETs a second,
-one after another: a database above half of the disk cache is never loaded in the background, and updates have scattered its pages over the layers. This remains open.
+No commit to a small database failed. The run was ended after 13 minutes of its final check, so it has no verified result, and hid the following.
+
+### A queue that never shrank
+
+The next hour, of a release build with the catalog, verified 1,112,635 commits without a violation, and stored at most 1.17 times the data. But from about minute 17 the large database served a quarter of its 250 updates a second,
+and 692,596 of them timed out. A build with cheaper lookups lasted 38 minutes, and then did the same.
+
+Each queued write made its dry run on arrival. Once any delay had made the queue a few seconds long, its pages were evicted before its turn, so the writes missed one after another, and the queue stayed at the clients' timeout.
+Now only the first 32 writes of a queue have a dry run.
+
+| | Dry run on arrival | At the front |
+|---|---|---|
+| Commits a second of `aged`, of 500, in the 80 s after the node was paused for 7 s | 285-340 | 676, then 490-513 |
+| The simulator's `queue-of-cold-updates`: 1,500 updates at once | 7.8 s | 2.9-3.7 s |
+
+No whole hour has run with that change. In the second build, GETs per commit were 1.59 in minutes 10-20 and 1.60 in minutes 20-30.
+
+The first hour's final check took 1,050 s, most of it for the large database, whose rows the updates have scattered over its layers.
+
+### Deletions
+
+5,000 databases of 100 KB, idle for 150 s, of which 90% are deleted at `--history-retention 1m`: layers fell from 574 to 54 MB within 180 s with 1,024 shards, and from 580 to 55 MB with 25 shards, where the databases were in the catalog.
 
 ### A deadlock
 
