@@ -40,6 +40,20 @@ The simulator's `nearly-full-link` with a link of 60 MB/s, for 45 s, seed 0:
 
 The last row looks free only because the simulated link lets a request queue 64 KiB at a time. On a real one, the log would wait for 2 ms behind such a chunk.
 
+## Checkpoints at 230 MB/s
+
+50,000 commits a second are about 230 MB/s of payload. To reach that with less CPU, clients replaced ten rows of 4,500 random bytes in each commit, in 2,000 databases with Zipf exponent 0.8, in a closed loop. The machine was saturated.
+
+| Clients | Payload | Layers; merges | Writes that waited for the budget |
+|---|---|---|---|
+| 96, for 30 s | 136-163 MB/s | 82-115; up to 31 MB/s | None |
+| 216, for 50 s | 280 MB/s at first, 170 at the end | 140-197; up to 68 MB/s | 60-500 a second, of 3,000-6,000 |
+
+So checkpoints keep up with 150 MB/s, and 230 MB/s is not shown. In the second run, the payload, the layers and the merges added up to about the pace, with all 48 snapshots running. So the pace may be the limit: its margin
+of a quarter also pays for merges, and it follows the accepted writes down.
+
+The demand also omits pages that change again during their snapshot. Counting them made no difference (152 and 152 MB/s, against 169 and 150, in turn), so that was not kept. Those runs were short of CPU, and the question needs a quiet machine.
+
 ## Not built
 
 - **One database handle for each request** was the plan, in place of a lock and a lookup by name for each statement. The profile bounds its gain at 0.9%: a shard has about ten loaded databases.
