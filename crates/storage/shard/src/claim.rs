@@ -158,6 +158,7 @@ pub async fn claim_shard(
         manifest.epoch += 1;
         manifest.owner = Some(context.incarnation);
         manifest.writer = manifest.owner;
+        context.start_history(&mut manifest);
         let swap = async {
             let outcome = store.swap_value(&key, Some(&current.version), manifest).await?;
             let mut watermark = watermark.clone().await;

@@ -54,15 +54,22 @@ struct ShardSource<'a> {
     packs: BTreeMap<PackId, u64>,
 }
 
-/// Returns the state of `shard` at the Unix time `time_ms`, or its latest one, and writes the pages of its records to
-/// `output`. `page_store` reads `archive`. Call it on `Pool::Background`.
-pub(super) async fn fold_shard(
-    archive: &Store,
-    page_store: &Arc<PageStore>,
-    output: &Store,
+struct ShardReplay<'a> {
+    source: ShardSource<'a>,
+    replay: Replay,
+    /// Those with a later checkpoint than the base of `replay`.
+    later_bases: Vec<BaseKey>,
+    last_base: BaseKey,
+    has_gap: bool,
+}
+
+/// Replays the records of `shard` up to the Unix time `time_ms`, or all of them.
+async fn replay_shard<'a>(
+    archive: &'a Store,
+    page_store: &'a Arc<PageStore>,
     shard: ShardId,
     time_ms: Option<u64>,
-) -> Result<RecoveredShard, RecoveryError> {
+) -> Result<ShardReplay<'a>, RecoveryError> {
     // In this order, since the packs of a base precede it.
     let bases = list_bases(archive, shard).await;
     let (first_base, last_base) =
@@ -79,15 +86,38 @@ pub(super) async fn fold_shard(
         return Err(RecoveryError::TooEarly { start_time_ms: first_base.time_ms });
     }
     let source = ShardSource { archive, page_store, shard, chunks, packs };
-    let mut replay = source.replay_base(base, time_ms).await?;
+    let replay = source.replay_base(base, time_ms).await?;
     let has_gap = base != *last_base && replay.has_missing_pack
         || !replay.has_passed_time && replay.last_sequence < last_base.checkpoint;
+    let last_base = *last_base;
+    let later_bases = bases.into_iter().filter(|key| key.checkpoint > base.checkpoint).collect();
+    Ok(ShardReplay { source, replay, later_bases, last_base, has_gap })
+}
+
+/// Returns `RecoveredShard::has_gap` without writing anything.
+pub(super) async fn detect_gap(
+    archive: &Store,
+    page_store: &Arc<PageStore>,
+    shard: ShardId,
+    time_ms: Option<u64>,
+) -> Result<bool, RecoveryError> {
+    Ok(replay_shard(archive, page_store, shard, time_ms).await?.has_gap)
+}
+
+/// Returns the state of `shard` at the Unix time `time_ms`, or its latest one, and writes the pages of its records to
+/// `output`. `page_store` reads `archive`. Call it on `Pool::Background`.
+pub(super) async fn fold_shard(
+    archive: &Store,
+    page_store: &Arc<PageStore>,
+    output: &Store,
+    shard: ShardId,
+    time_ms: Option<u64>,
+) -> Result<RecoveredShard, RecoveryError> {
+    let ShardReplay { source, mut replay, later_bases, last_base, has_gap } =
+        replay_shard(archive, page_store, shard, time_ms).await?;
     if time_ms.is_some() && !is_mutated(Mutation::RecoverRevokedTokens) {
-        let later_bases =
-            &bases[bases.partition_point(|other| other.checkpoint <= base.checkpoint)..];
-        replay
-            .apply_revocations(source.replay_base(*last_base, None).await?, &source, later_bases)
-            .await?;
+        let last_replay = source.replay_base(last_base, None).await?;
+        replay.apply_revocations(last_replay, &source, &later_bases).await?;
     }
     let manifest = replay.write_manifest(output).await;
     let archived_packs = manifest.pack_sizes.iter().filter(|(id, _)| id.epoch < manifest.epoch);

@@ -15,6 +15,7 @@ use flotilla_store::{ObjectError, PutCondition, Store, TrafficClass, decode_obje
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
+use super::folding::detect_gap;
 use super::{RecoveredShard, copy_pack, fold_shard, list_packs};
 
 const MAX_CONCURRENT_SHARDS: usize = 32;
@@ -127,14 +128,19 @@ impl Recovery {
         let has_manifest = |shard: &ShardId| {
             manifests.binary_search_by(|entry| entry.key.cmp(&format_manifest_key(*shard))).is_ok()
         };
-        let shards: Vec<_> =
-            (0..self.shard_count).map(ShardId).filter(|shard| !has_manifest(shard)).collect();
-        record_progress(u64::from(self.shard_count) - shards.len() as u64, 0);
-        let recoveries = stream::iter(shards).map(|shard| {
+        let recoveries = stream::iter(0..self.shard_count).map(ShardId).map(|shard| {
+            let is_recovered = has_manifest(&shard);
             let (recovery, target, record_progress) =
                 (self.clone(), target.clone(), record_progress.clone());
             let task = async move {
-                Ok((shard, recovery.recover_shard(shard, &target, record_progress).await?))
+                let has_gap = match is_recovered {
+                    true => recovery.detect_gap(shard).await?,
+                    false => {
+                        recovery.recover_shard(shard, &target, record_progress.clone()).await?
+                    }
+                };
+                record_progress(1, 0);
+                Ok((shard, has_gap))
             };
             self.archive
                 .get_runtime()
@@ -164,6 +170,12 @@ impl Recovery {
             .ok_or(RecoveryError::OtherRecovery)
     }
 
+    /// Returns whether a shard that an earlier attempt recovered has a gap.
+    async fn detect_gap(&self, shard: ShardId) -> Result<bool, RecoveryError> {
+        Ok(self.time_ms.is_some()
+            && detect_gap(&self.archive, &self.page_store, shard, self.time_ms).await?)
+    }
+
     /// Returns whether the shard has a gap.
     async fn recover_shard(
         &self,
@@ -190,7 +202,6 @@ impl Recovery {
             })
             .await?;
         target.swap_value(&format_manifest_key(shard), None, manifest).await?;
-        record_progress(1, 0);
         Ok(has_gap)
     }
 }

@@ -21,7 +21,7 @@ use flotilla_store::{ObjectError, Store};
 pub use self::deletions::DeletedDatabase;
 pub(crate) use self::deletions::describe_event;
 pub use self::rebuild::{EarlierVersion, HistoryPoint};
-use crate::{Shard, ShardConfig, ShardError};
+use crate::{Shard, ShardConfig, ShardContext, ShardError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HistoryError {
@@ -65,24 +65,24 @@ impl ShardConfig {
     }
 }
 
+impl ShardContext {
+    /// Sets the start time in the `manifest` of a claim if the shard's snapshots have no history, as after an upgrade
+    /// or a recovery.
+    pub(crate) fn start_history(&self, manifest: &mut Manifest) {
+        let Manifest { history, checkpoint, .. } = manifest;
+        if self.config.has_history() && history.start_time_ms == 0 && checkpoint.0 > 0 {
+            history.start_time_ms = self.get_unix_time_ms();
+        }
+    }
+}
+
 impl Shard {
     /// Returns the earliest Unix time whose state can be rebuilt, or `None` if the node keeps no history.
     pub fn get_history_start_ms(&self) -> Option<u64> {
         let config = &self.context.config;
         let retention_ms = config.history_retention.as_millis() as u64;
         let start_time_ms = self.context.get_unix_time_ms().saturating_sub(retention_ms);
-        config
-            .has_history()
-            .then(|| start_time_ms.max(self.get_stored_start_ms(&self.get_manifest())))
-    }
-
-    /// A shard whose snapshots have no history begins one with this owner's claim.
-    fn get_stored_start_ms(&self, manifest: &Manifest) -> u64 {
-        if manifest.history.start_time_ms > 0 || manifest.checkpoint.0 == 0 {
-            return manifest.history.start_time_ms;
-        }
-        let claim_age = self.context.runtime.get_elapsed_time(self.claim_time);
-        self.context.get_unix_time_ms().saturating_sub(claim_age.as_millis() as u64)
+        config.has_history().then(|| start_time_ms.max(self.get_manifest().history.start_time_ms))
     }
 
     pub(crate) fn create_step_search(&self, store: &Store) -> HistorySearch<HistoryStep> {
