@@ -246,6 +246,8 @@ impl Placement {
             let cost = self.shard_cost + load;
             // Idle shards are no relief for a member that has too much load.
             let is_useful = load >= self.shard_cost || receiver.shard_count + 1 < donor.shard_count;
+            // A move that makes the receiver the busier one would saturate it, and then be undone.
+            let keeps_order = receiver.load + load <= donor.load || load <= self.shard_cost / 8.0;
             // A receiver that is filled beyond its share passes a shard on, unless nobody has more room.
             let has_more_room =
                 |member: &Usage| self.get_cost(member) + cost / 2.0 < self.get_cost(&receiver);
@@ -255,6 +257,7 @@ impl Placement {
                     .iter()
                     .any(|member| member.member != receiver.member && has_more_room(member));
             let is_selected = is_useful
+                && keeps_order
                 && is_needed
                 && max_load > 0.0
                 && cost * 0.75 <= max_cost

@@ -167,3 +167,12 @@ fn saturated_member_gives_load_within_the_tolerance_until_it_is_no_busier() {
     assert_eq!(select_loads(true, false), Some(vec![25.0, 5.0]));
     assert_eq!([select_loads(false, false), select_loads(true, true)], [None, None]);
 }
+
+#[test]
+fn member_with_few_shards_and_its_share_of_the_load_gets_no_busy_shard() {
+    let mut model = Model::new(2, 1, [[0.0; 10], [20.0; 10], [20.0; 10]].concat());
+    model.0[1] = (30..40).map(|id| (ShardId(id), 39.0)).collect();
+    model.balance_shards();
+    assert_eq!([0, 1].map(|index| model.get_usage(index).load), [400.0, 390.0]);
+    assert!(model.list_shard_counts()[1] > 16);
+}
