@@ -92,6 +92,9 @@ both timings tried: counts outweigh the load there, and moves end after the limi
 Two causes were fixed later. A returning node was also the standby of a share of the shards, and spent about a third of its link on them. It now fetches nothing as a standby while it asks for shards: in seed 30 its
 return ended after 18 s, against over 36 s (the limit). And its downloads no longer count as [slowness](slow-nodes.md).
 
+A third cause remained with the default cost of an idle shard: balancing by counts undid the moves of relief, with 13 and 19 moves after a store outage, which ended after 28 and 31.5 s of the allowed 31.7 s.
+A receiver now gets no busy shard that makes it the busier node, and for two minutes after any saturation, uneven counts have the wide tolerance of the next section.
+
 ## Drift
 
 At the standard load, three nodes moved 31-38 shards in five of six runs of 20 s. The three busiest databases have 12% of a node's load each, and change every 200 s. So a node's load has a

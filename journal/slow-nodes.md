@@ -36,7 +36,9 @@ All in the simulator, unless stated.
 | A recovery in proportion to the share of refused requests | With few requests that share rises slowly: 1 of 8 seeds of `backlog-after-throttling` failed. The maximum over the peers would never end under light throttling | 60 s, which light throttling cannot renew without a gap |
 | No rule for surges | Seed 30 drained a healthy node after the double load | A surge of commits and waiting writes start a recovery |
 | No check during a recovery | A node whose link is so slow that its writes wait would never be drained | The second limit |
-| The log's latency always counts | On SeaweedFS, a joining node was found slow from two old heartbeats | Only while it has commits |
+| Any slow sample during a surge starts a recovery | The start of a load hid a slow node for a minute in 3 of 12 seeds | Most of the last eight samples must be slow |
+| An idle log's last latency counts as the node's delay | With zones it gets no new sample, so on real processes a returned node never asked for shards | It counts only while the node has commits |
+| The log's latency always counts in a round | On SeaweedFS, a joining node was found slow from two old heartbeats | Only while it has commits |
 
 ## Costs
 

@@ -30,6 +30,8 @@ const STEADY_LIMIT: Limit = Limit { factor: 3, duration: Duration::from_secs(1) 
 const RECOVERY_LIMIT: Limit = Limit { factor: 30, duration: Duration::from_secs(5) };
 /// The commits of the last second exceed those of the last four by this factor soon after their rate has doubled.
 const SURGE_FACTOR: f64 = 1.25;
+/// In commits for each sample.
+const IDLE_RATE: f64 = 0.01;
 /// It shows a link with a low rate even while that is idle.
 const LINK_PROBE_BYTES: u64 = 64 << 10;
 /// A backlog, from a stall or from new shards, loads a link for up to this long.
@@ -82,14 +84,16 @@ impl SlownessMonitor {
     /// Call it once in each `PING_INTERVAL`, from a timer that was `wake_delay` late.
     pub fn record_sample(&self, wake_delay: Duration) {
         let (log, own, peers) = (&self.health.log, &self.directory.own, self.list_peers());
-        let log_latency = log.get_latency().max(self.health.get_write_stall_time());
+        // A log that has never uploaded has no latency, but a default percentile.
+        let log_latency = log
+            .get_latency()
+            .max(log.get_upload_latencies().p25)
+            .max(self.health.get_write_stall_time());
         let must_return = own.is_slow() && !self.directory.get_view().allows_slowness(own);
         own.update_state(|state| {
             (state.log_latency, state.wake_delay) = (log_latency, wake_delay);
             state.slowness.take_if(|_| must_return);
         });
-        let is_behind =
-            peers.iter().any(|peer| own.get_delay() > STEADY_LIMIT.factor * peer.get_delay());
         let (now, mut history) = (self.runtime.get_monotonic_time(), self.history.lock());
         let lsn = log.get_last_lsn().0 as f64;
         let [recent_rate, usual_rate] = [(0, 10.0), (1, 40.0)].map(|(index, sample_count)| {
@@ -97,17 +101,24 @@ impl SlownessMonitor {
             history.mean_lsns[index] += rate;
             rate
         });
+        // An idle log in buckets of its own keeps its last latency for good.
+        let delay = if recent_rate > IDLE_RATE { own.get_delay() } else { own.get_entry_delay() };
+        let is_behind = peers.iter().any(|peer| delay > STEADY_LIMIT.factor * peer.get_delay());
+        history.delayed_samples = history.delayed_samples << 1 | u8::from(is_behind);
+        let has_queue = history.delayed_samples.count_ones() > u8::BITS / 2;
         // The last node to upload the backlog of a surge, of a shared stall or of throttling is not slow. Light
         // throttling may never end, so it leaves time for a check between two recoveries.
         let is_renewable = now >= history.recovery_end + RETURN_CHECK_INTERVAL;
-        if is_behind && recent_rate > SURGE_FACTOR * usual_rate + 1.0
-            || self.health.store.is_backlog_awaited()
+        if has_queue && recent_rate > SURGE_FACTOR * usual_rate + 1.0 {
+            // A surge that the link cannot carry soon makes writes wait.
+            history.recovery_end = history.recovery_end.max(now + RECOVERY_DURATION / 4);
+        }
+        if self.health.store.is_backlog_awaited()
             || peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT)
             || log.get_refused_share() > if is_renewable { 0.0 } else { LIGHT_REFUSED_SHARE }
         {
             history.recovery_end = now + RECOVERY_DURATION;
         }
-        history.delayed_samples = history.delayed_samples << 1 | u8::from(is_behind);
         if is_behind && history.delayed_samples.count_ones() > 1 {
             self.suspicion_signal.notify_waiters();
         }

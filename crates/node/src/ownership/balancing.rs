@@ -30,6 +30,9 @@ const REQUEST_TIMEOUT: Duration =
 /// A shard without an owner is about to change the members' figures, unless it has had none for this long.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// For this time after a member was saturated, even loads matter more than even shard counts.
+const SATURATION_RETENTION: Duration = Duration::from_secs(120);
+
 /// Decides which of this node's shards move, and to which members.
 pub(crate) struct Balancer {
     pub(super) runtime: Runtime,
@@ -44,6 +47,8 @@ pub(crate) struct Balancer {
     failed_shards: Mutex<BTreeSet<ShardId>>,
     /// Whether this node's last round has asked for shards, and has not been refused.
     is_filling: AtomicBool,
+    /// When this node last saw a saturated member.
+    saturation_time: Mutex<Option<Duration>>,
 }
 
 impl Balancer {
@@ -64,6 +69,7 @@ impl Balancer {
             loads,
             leaving_shards,
             failed_shards,
+            saturation_time: Mutex::default(),
             is_filling: AtomicBool::new(false),
         });
         balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads(store));
@@ -117,7 +123,15 @@ impl Balancer {
     }
 
     pub(super) fn create_placement_among(&self, usages: Vec<Usage>) -> Placement {
-        Placement::new(usages, self.shard_count, self.base_load)
+        let (now, mut saturation_time) =
+            (self.runtime.get_monotonic_time(), self.saturation_time.lock());
+        if usages.iter().any(|usage| usage.is_saturated) {
+            *saturation_time = Some(now);
+        }
+        let mut placement = Placement::new(usages, self.shard_count, self.base_load);
+        placement.has_recent_saturation =
+            saturation_time.is_some_and(|time| now < time + SATURATION_RETENTION);
+        placement
     }
 
     pub(super) fn is_filling(&self) -> bool {

@@ -31,8 +31,6 @@ const MAX_CONCURRENT_MOVES: usize = 2;
 const MAX_CONCURRENT_PREFETCHES: usize = 8;
 /// A successor loads this part of `max_backlog_bytes` on demand. By default that is 0.3 s of a limited link.
 const COLD_BYTES_DIVISOR: u64 = 48;
-/// On a slower store, each cache miss after a takeover would exceed the target for a commit.
-const MAX_COLD_LATENCY: Duration = Duration::from_millis(20);
 /// Enough for about 4 GB. It keeps a `Warming` below 400 KB.
 const MAX_LAYER_COUNT: usize = 8192;
 
@@ -124,8 +122,7 @@ impl Node {
     /// Returns how much of this node's active databases each successor can load after a takeover. A node fails
     /// together with its zone, so its successors then have no time for any.
     fn get_max_cold_bytes(&self) -> u64 {
-        let is_store_fast = self.context.store.get_log_latencies().p25 <= MAX_COLD_LATENCY;
-        match is_store_fast && self.config.zone.is_none() {
+        match self.context.store.is_fast() && self.config.zone.is_none() {
             true => self.config.max_backlog_bytes / COLD_BYTES_DIVISOR,
             false => 0,
         }

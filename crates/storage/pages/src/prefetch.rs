@@ -162,7 +162,12 @@ impl PageStore {
         let call_permits = &Semaphore::new(MAX_PREFETCHES_PER_CALL[queue_index]);
         let prefetch = |blocks: Vec<Block>| async move {
             let block_count = blocks.len().min(MAX_BLOCKS_PER_REQUEST) as u32;
-            let permit_count = if class == Awaited { 1 } else { block_count };
+            // Several nodes may drain into this one, so the requests of moves count as full ones on a fast store.
+            let permit_count = match class {
+                Awaited => 1,
+                TrafficClass::Move if store.is_fast() => MAX_BLOCKS_PER_REQUEST as u32,
+                _ => block_count,
+            };
             let _call_permit = call_permits.acquire_many(permit_count).await;
             let blocks = self.remove_cached_blocks(blocks);
             if !blocks.is_empty() {

@@ -202,6 +202,11 @@ impl Store {
         self.get_latency_tracker(Method::Get).lock().get_p90()
     }
 
+    /// Returns whether a request takes no longer than a commit may, unlike one to a regional bucket.
+    pub fn is_fast(&self) -> bool {
+        self.get_log_latencies().p25 <= Duration::from_millis(20)
+    }
+
     /// Returns a time that 90% of log uploads and heartbeats stay within.
     pub fn get_typical_latency(&self) -> Duration {
         self.get_log_latencies().p90

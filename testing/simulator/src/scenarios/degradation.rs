@@ -238,6 +238,21 @@ pub async fn run_very_slow_node_after_stall() -> Result<(), Failure> {
     .await
 }
 
+/// With zones, the last uploads of a node's log before its drain were slow. It must get shards again once it is fast.
+pub async fn run_return_with_idle_log() -> Result<(), Failure> {
+    run_script(configure_cluster(3).with_zones(), async |cluster| {
+        let (machine, link) = (&cluster.machines[0], cluster.store.get_link(0));
+        cluster.measure_p99(PERIOD).await?;
+        link.profile.lock().added_delay = 2 * ADDED_DELAY;
+        cluster.measure_p99(RECOVERY_TIME).await?;
+        link.profile.lock().added_delay = Duration::ZERO;
+        require(machine.get_shard_count() == 0, || "the slow node has shards".to_owned())?;
+        cluster.measure_p99(4 * PERIOD).await?;
+        require(machine.get_shard_count() > 0, || "the node has no shard again".to_owned())
+    })
+    .await
+}
+
 /// After a stall or throttling of all nodes, one has a queue for 13 s longer. It must keep its shards.
 pub async fn run_backlog_after_shared_fault(is_stall: bool) -> Result<(), Failure> {
     run_script(configure_cluster(3), async |cluster| {

@@ -404,6 +404,8 @@ pub enum Scenario {
     StallBesideIdlePeers,
     /// One node has a queue for longer than the others after a stall.
     BacklogAfterStall,
+    /// With zones, a node is drained for being slow, and is then fast.
+    ReturnWithIdleLog,
     /// One node becomes very slow while all recover from a stall.
     VerySlowNodeAfterStall,
     /// One node is slow while the store refuses 3% of all requests.
@@ -740,6 +742,7 @@ impl Scenario {
                 degradation::run_slow_node_during_light_throttling().await
             }
             Self::VerySlowNodeAfterStall => degradation::run_very_slow_node_after_stall().await,
+            Self::ReturnWithIdleLog => degradation::run_return_with_idle_log().await,
             Self::BacklogAfterStall => degradation::run_backlog_after_shared_fault(true).await,
             Self::BacklogAfterThrottling => {
                 degradation::run_backlog_after_shared_fault(false).await

@@ -33,6 +33,11 @@ fn recovery_does_not_hide_a_very_slow_node() {
 }
 
 #[test]
+fn old_latency_of_an_idle_log_keeps_no_shard_from_its_node() {
+    assert_seeds_pass(Scenario::ReturnWithIdleLog, 2);
+}
+
+#[test]
 fn requested_snapshot_does_not_hide_its_hang() {
     assert_seeds_pass(Scenario::HangingRequestedSnapshot, 4);
 }

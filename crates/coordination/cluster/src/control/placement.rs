@@ -63,6 +63,8 @@ pub struct Placement {
     /// The shares of one member.
     fair_cost: f64,
     fair_shard_count: f64,
+    /// Whether relief may have made the shard counts uneven on purpose.
+    pub has_recent_saturation: bool,
 }
 
 impl Placement {
@@ -71,7 +73,13 @@ impl Placement {
         let mut member_count = members.len() as f64;
         let fair_shard_count = f64::from(shard_count) / member_count;
         let shard_cost = f64::from(base_load.max(1)) / fair_shard_count;
-        let mut placement = Self { members, shard_cost, fair_cost: 0.0, fair_shard_count };
+        let mut placement = Self {
+            members,
+            shard_cost,
+            fair_cost: 0.0,
+            fair_shard_count,
+            has_recent_saturation: false,
+        };
         let mut cost: f64 = placement.members.iter().map(|usage| placement.get_cost(usage)).sum();
         // A member with a shard above its share cannot get down to that share, which lowers the others'.
         // They share its remaining shards.
@@ -102,7 +110,11 @@ impl Placement {
         let count_tolerance = COUNT_TOLERANCE * self.fair_shard_count;
         let excess_count = f64::from(usage.shard_count) - self.fair_shard_count;
         let is_count_due = excess_count * self.get_excess_cost(usage).signum() > count_tolerance;
-        let load_tolerance = if is_count_due { LOAD_TOLERANCE } else { DRIFT_TOLERANCE };
+        let load_tolerance = if is_count_due && !self.has_recent_saturation {
+            LOAD_TOLERANCE
+        } else {
+            DRIFT_TOLERANCE
+        };
         let tolerance = count_tolerance * self.shard_cost + load_tolerance * self.get_fair_load();
         tolerance.max(0.75 * self.shard_cost)
     }
