@@ -43,3 +43,26 @@ The store's client reports progress by method and directory, so no caller can hi
 ## Costs
 
 A join makes 18 small requests and their deletion. A stall of one kind of request is now tolerated for about 1 s, as a stall of all kinds was, where it had 6 s.
+
+## Real processes
+
+`flotilla-load takeover --local 3 --link-rate 60MB --databases 4000 --fault all,hang --interval 3s`, one run on a mostly quiet machine. No commit failed through a survivor.
+
+| Fault | Until the last database had committed (target 3 s) |
+|---|---|
+| Kill, the first fault | 1.4 s |
+| Pause; cut from the store | **3.8 s; 4.6 s** |
+| Hang of log uploads; of downloads of packs | **5.4 s; 4.2 s** |
+| Hangs of the other kinds | 0.4-0.5 s, the time of the probes themselves |
+
+The other databases' p99 was **57-280 ms** (target 25 ms). Each later fault came 3 s after a node had refilled, when the standbys were probably still cold: the times match those [without standbys](standbys.md).
+That was not confirmed by a run with a longer interval. In a smaller run on a saturated machine, the seal ended 2.2-3.1 s after a pause or a hang, and the remaining time was spent after it.
+
+Other stores had three nodes, 3,000 databases, 120 s of the standard mix and a kill, on a machine with a load average of 100-180. So their times say little.
+
+| Store | Commits/s | Failed, all on broken connections | Longest commit through a survivor | Verified |
+|---|---|---|---|---|
+| SeaweedFS 4.18 | 900 | 100 | 6.6 s | 111,512 commits, and the bucket |
+| Ceph 16.2.15, one OSD in memory, imports of 1 MB | 300 | 17 | 3.4 s | 39,167 commits, and the bucket |
+
+The SQL fuzzer ran for 30 minutes in three processes under AddressSanitizer, with SQLite's C code instrumented too, from the statements of the tests. Its 31,000 inputs found nothing, so the one exit without a panic remains unexplained.

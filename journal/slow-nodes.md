@@ -19,7 +19,7 @@ A slow node is suspended like an impaired one, so placement has no weights. `doc
 | The capacity remembered for the next incarnation | A check before each join |
 | Five lengths of slowness, and a margin from three delays | Three times a peer for 1 s, or 30 times for 5 s during a recovery |
 
-Detection and health now have 1,320 lines without tests, against 1,745, and 24 named constants, against 33. The aim of 935 lines and 14 constants is missed. The pings, the vote, the heartbeat
+Detection and health now have 1,323 lines without tests, against 1,745, and 21 tuned constants with a name, against 33 (two of them hold two values, and a few factors are inline). The aim of 935 lines and 14 constants is missed. The pings, the vote, the heartbeat
 and the failure rule alone have 1,000 lines, and each of their branches has a scenario.
 
 ## What failed
@@ -36,8 +36,8 @@ All in the simulator, unless stated.
 | A recovery in proportion to the share of refused requests | With few requests that share rises slowly: 1 of 8 seeds of `backlog-after-throttling` failed. The maximum over the peers would never end under light throttling | 60 s, which light throttling cannot renew without a gap |
 | No rule for surges | Seed 30 drained a healthy node after the double load | A surge of commits and waiting writes start a recovery |
 | No check during a recovery | A node whose link is so slow that its writes wait would never be drained | The second limit |
-| Any slow sample during a surge starts a recovery | The start of a load hid a slow node for a minute in 3 of 12 seeds | Most of the last eight samples must be slow |
-| An idle log's last latency counts as the node's delay | With zones it gets no new sample, so on real processes a returned node never asked for shards | It counts only while the node has commits |
+| Any slow sample during a surge starts a recovery | The start of a load hid a slow node for a minute in 3 of 12 seeds | Most of the last eight samples must be slow, and that recovery lasts 15 s |
+| An idle log's last latency counts as the node's delay | With zones it gets no new sample, so on real processes a returned node never asked for shards | An idle log bucket reports the latency of its identity reads |
 | The log's latency always counts in a round | On SeaweedFS, a joining node was found slow from two old heartbeats | Only while it has commits |
 
 ## Costs

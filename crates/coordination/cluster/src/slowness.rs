@@ -30,8 +30,6 @@ const STEADY_LIMIT: Limit = Limit { factor: 3, duration: Duration::from_secs(1) 
 const RECOVERY_LIMIT: Limit = Limit { factor: 30, duration: Duration::from_secs(5) };
 /// The commits of the last second exceed those of the last four by this factor soon after their rate has doubled.
 const SURGE_FACTOR: f64 = 1.25;
-/// In commits for each sample.
-const IDLE_RATE: f64 = 0.01;
 /// It shows a link with a low rate even while that is idle.
 const LINK_PROBE_BYTES: u64 = 64 << 10;
 /// A backlog, from a stall or from new shards, loads a link for up to this long.
@@ -84,11 +82,7 @@ impl SlownessMonitor {
     /// Call it once in each `PING_INTERVAL`, from a timer that was `wake_delay` late.
     pub fn record_sample(&self, wake_delay: Duration) {
         let (log, own, peers) = (&self.health.log, &self.directory.own, self.list_peers());
-        // A log that has never uploaded has no latency, but a default percentile.
-        let log_latency = log
-            .get_latency()
-            .max(log.get_upload_latencies().p25)
-            .max(self.health.get_write_stall_time());
+        let log_latency = log.get_latency().max(self.health.get_write_stall_time());
         let must_return = own.is_slow() && !self.directory.get_view().allows_slowness(own);
         own.update_state(|state| {
             (state.log_latency, state.wake_delay) = (log_latency, wake_delay);
@@ -101,9 +95,8 @@ impl SlownessMonitor {
             history.mean_lsns[index] += rate;
             rate
         });
-        // An idle log in buckets of its own keeps its last latency for good.
-        let delay = if recent_rate > IDLE_RATE { own.get_delay() } else { own.get_entry_delay() };
-        let is_behind = peers.iter().any(|peer| delay > STEADY_LIMIT.factor * peer.get_delay());
+        let is_behind =
+            peers.iter().any(|peer| own.get_delay() > STEADY_LIMIT.factor * peer.get_delay());
         history.delayed_samples = history.delayed_samples << 1 | u8::from(is_behind);
         let has_queue = history.delayed_samples.count_ones() > u8::BITS / 2;
         // The last node to upload the backlog of a surge, of a shared stall or of throttling is not slow. Light
