@@ -92,6 +92,8 @@ pub enum Scenario {
     DamagedCopies,
     /// A log bucket is down under load, and returns.
     BucketOutageUnderLoad,
+    /// A node is paused with uploads to log buckets in flight, and must get shards again.
+    ReturnAfterPausedUploads,
     /// Under load, a zone returns with empty disks, and then another is lost.
     ZoneLossAfterReturn,
     /// A node that starts slowly, with outdated log stores, must not undo a later change.
@@ -508,6 +510,7 @@ impl Scenario {
                 write_budget::run_queue_beyond_request_timeout().await
             }
             Self::ZoneLossAfterReturn => limited_links::run_zone_loss_after_return().await,
+            Self::ReturnAfterPausedUploads => zone_outages::run_return_after_paused_uploads().await,
             Self::FaultsBesideSpills => large_transactions::run_faults_beside_spills().await,
             Self::FaultsBesideHotDatabase => hot_database::run_faults_beside_hot_database().await,
             Self::KilledLargeTransactions => {

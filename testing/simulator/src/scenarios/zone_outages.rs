@@ -116,3 +116,29 @@ pub async fn run_slow_start_with_outdated_buckets() -> Result<(), Failure> {
     })
     .await
 }
+
+/// A node is paused with uploads in flight, and returns without shards. Those uploads' latencies must not keep it idle.
+pub async fn run_return_after_paused_uploads() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 12, 12).with_zones(), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        let (index, process) =
+            (owner.index, owner.machine.get_process().ok_or("no process".to_owned())?);
+        let held_responses =
+            cluster.intercept_store(Phase::Response, Effect::Hold, move |request| {
+                request.machine == index && request.is_request_for(Method::Put, "log/")
+            });
+        let burst = cluster.run_burst(Target::Any, 200, Duration::from_millis(200));
+        cluster.add_pending_operations(burst);
+        sleep(Duration::from_millis(200)).await;
+        process.id.pause_after(0);
+        drop(held_responses);
+        sleep(Duration::from_secs(10)).await;
+        process.id.resume();
+        let has_returned = || {
+            owner.machine.get_incarnation().is_some_and(|id| id != owner.incarnation)
+                && owner.machine.get_shard_count() > 0
+        };
+        wait_for_condition("the return of a shard", has_returned).await
+    })
+    .await
+}

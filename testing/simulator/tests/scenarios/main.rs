@@ -44,6 +44,11 @@ fn dead_log_bucket_gets_few_requests_and_keeps_no_garbage() {
 }
 
 #[test]
+fn node_gets_shards_again_after_a_pause_during_uploads() {
+    assert_seeds_pass(Scenario::ReturnAfterPausedUploads, 12);
+}
+
+#[test]
 fn quorum_rules_hold_in_their_races() {
     for scenario in [
         Scenario::SingleBatchCopy,
