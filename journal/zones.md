@@ -49,6 +49,11 @@ Three later runs of 30 s, with 10,000 databases on each node, had a p99 of 16.45
 The median commit took 12.9 ms where the model has 9.9, and one bucket showed only half of that gap. The test store adds the nominal 1 ms with a timer that rounds up twice. On a store without latency, it moved a GET's
 first, tenth and fiftieth percentiles from 0.12, 0.23 and 0.46 ms to 1.74, 2.17 and 2.90 ms, on a busy machine. Every quorum includes such a request. The store was left as it is, so all figures for zones are about 1 ms pessimistic.
 
+With that delay, the model's p99 is 13.9 ms before any processor time. Short runs on a quiet machine had 16.3-16.7 ms before [the new client](store-client.md) and 16.1-16.45 with it, in three runs each. With one log thread and fewer repeats,
+single runs had 16.35 ms, and 16.26 at a stall probability of 0.01, with a p99.9 of 18.1 and 17.98. So those two changes saved processor time and bytes, but no latency that shows, and 16 ms is still missed.
+The floor's p99 was 11.0 ms in these runs, against 10.35 with one store. Reads had a p99 of 13.5-13.9 ms, against 11.6-11.8 on one bucket.
+A batch interval of 2.5 ms would gain 0.45 ms in the model, for 20% more log PUTs, or $590 a month on each node. It was not made the default.
+
 ## The 60 ms after a loss were cold standbys
 
 A run with a pause and then a kill of a zone, at half the standard load, counted the downloads. Prefetches stood at about 80 a second on each node from start to end: two shards at a time, four requests each, 50 ms per request.
@@ -56,6 +61,9 @@ That is about what snapshots produce, so standbys never caught up after the firs
 
 The limit was meant to bound the bytes in flight, at eight requests of 256 KiB, but most layers have one block of 32 KiB. It now counts blocks. In the scenario `zone-loss-after-return`, the commits above 40 ms fell from 3.3% to 0.23%.
 Scaling the limit with the measured latency was rejected, because more downloads raise that latency.
+
+On real processes the p99 after a loss has not been measured again on a quiet machine. On a saturated one, with a seventh of the standard load, a paused zone was taken over in 2.2 s and a killed one in 0.8 s. No commit through a
+survivor failed, and all were read back through empty caches. An outage of the main bucket of 10 s, a slow zone and 5 s without two log buckets failed no commit and fenced no node.
 
 A database that was idle before the loss is in no standby's cache, and its first request still takes a round trip to the main bucket.
 
