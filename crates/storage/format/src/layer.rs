@@ -96,7 +96,15 @@ impl LayerPage {
         if bytes.len() == page.len() {
             page.copy_from_slice(bytes);
         } else {
-            lz4_flex::block::decompress_into(bytes, page).map_err(create_corruption_error)?;
+            let length =
+                lz4_flex::block::decompress_into(bytes, page).map_err(create_corruption_error)?;
+            // The earlier contents of `page` could complete a shorter output to a page with the expected hash.
+            if length != page.len() {
+                let page_number = self.page_number;
+                return Err(create_corruption_error(format!(
+                    "page {page_number} decompresses to {length} bytes"
+                )));
+            }
         }
         self.check_hash(page)
     }
@@ -186,5 +194,19 @@ impl LayerBuilder {
             index_hash: xxh3_64(&index),
             page_count: self.index.0.len() as u32,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_output_is_corrupt_although_the_buffer_holds_the_page() {
+        let (mut page, mut builder) = (vec![7; 512], LayerBuilder::default());
+        builder.add_page(1, &page);
+        let entry = builder.index.0[0];
+        assert!(entry.decode_into(&builder.pages, &mut page).is_ok());
+        assert!(entry.decode_into(&lz4_flex::block::compress(&[7; 100]), &mut page).is_err());
     }
 }
