@@ -115,7 +115,7 @@ impl ArchiveView {
                     result.inspect_err(|error| eprintln!("error: shard {shard}: {error}")).ok()?;
                 if recovered.has_gap {
                     eprintln!(
-                        "warning: a gap in the archive may leave shard {shard} at a state from before the timestamp"
+                        "warning: a gap in the archive may leave shard {shard} at an earlier state"
                     );
                 }
                 Some(recovered.manifest.encode())

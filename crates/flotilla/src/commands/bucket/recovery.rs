@@ -146,7 +146,7 @@ fn format_summary(summary: &Summary) -> String {
     });
     if let count @ 1.. = summary.shards_with_gaps.len() {
         lines.push(format!(
-            "A gap in the archive may leave {count} shards at a state from before the timestamp."
+            "But a gap in the archive may leave {count} shards at an earlier state."
         ));
     }
     lines.join("\n")

@@ -29,7 +29,7 @@ pub struct RecoveredShard {
     pub manifest: Manifest,
     /// The packs of `manifest` that are in the archive, with their sizes. The others are in the output.
     pub archived_packs: Vec<(PackId, u64)>,
-    /// Whether a gap in the archive makes it a state from before the requested time.
+    /// Whether a gap in the archive makes it an earlier state than the requested one.
     pub has_gap: bool,
 }
 
@@ -87,8 +87,10 @@ async fn replay_shard<'a>(
     }
     let source = ShardSource { archive, page_store, shard, chunks, packs };
     let replay = source.replay_base(base, time_ms).await?;
+    let end_sequence =
+        source.chunks.iter().map(|chunk| chunk.last).fold(last_base.checkpoint, Ord::max);
     let has_gap = base != *last_base && replay.has_missing_pack
-        || !replay.has_passed_time && replay.last_sequence < last_base.checkpoint;
+        || !replay.has_passed_time && replay.last_sequence < end_sequence;
     let last_base = *last_base;
     let later_bases = bases.into_iter().filter(|key| key.checkpoint > base.checkpoint).collect();
     Ok(ShardReplay { source, replay, later_bases, last_base, has_gap })

@@ -172,8 +172,7 @@ impl Recovery {
 
     /// Returns whether a shard that an earlier attempt recovered has a gap.
     async fn detect_gap(&self, shard: ShardId) -> Result<bool, RecoveryError> {
-        Ok(self.time_ms.is_some()
-            && detect_gap(&self.archive, &self.page_store, shard, self.time_ms).await?)
+        detect_gap(&self.archive, &self.page_store, shard, self.time_ms).await
     }
 
     /// Returns whether the shard has a gap.
