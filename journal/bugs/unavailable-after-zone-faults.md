@@ -12,3 +12,4 @@ For 1727, a bound on the engine's queues alone made the seed pass, but not the s
 
 The first fix for 17706 only withdrew the option. Of 100,000 further seeds, 112729 then failed: the slow node found the later change's bucket lost, and any node may replace a lost bucket.
 A node whose first read of the registry follows the later change still undoes it, since it cannot be told from an operator who wants that.
+With both fixes, seeds 0 to 99,999 passed at `b364bf2`.
