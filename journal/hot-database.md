@@ -19,8 +19,8 @@ The holders already ran on one thread, as a lock chain. Between two jobs that th
 
 | Option | Result |
 |---|---|
-| **Publish the version, and encode its record in another job** | Chosen while 48 commits of the database are not yet durable. A commit could already wait for its blob before it enters the log, in order |
-| **Leave old versions to the acknowledged request, which frees them without the shard's lock** | Chosen. The commit path did it too, under both locks |
+| Publish the version, and encode its record in another job, while 48 commits of the database are not yet durable | Built in `e098b4a` and `b559663`, and removed: see below |
+| Leave old versions to the acknowledged request, which frees them without the shard's lock | Built and removed with the first option, and not timed alone |
 | A page cache of 64 or 256 pages for the connection, instead of 16 | `sqlite3_step` had 12.2 and 12.0% of the profile, against 12.7%. Not kept |
 | Queue the job itself, so that the next holder's task is not polled | Not built. Abandonment, the queue's timeout, dry runs and the wait for write capacity would each have to take a job back |
 | One record for several requests | Not built. It would also save the diffs of pages that they share, but a record has one receipt |
@@ -36,8 +36,8 @@ Both builds ran at the same time on a machine with a load average of about 100, 
 | Commits/s, in those runs | 4,280; 3,615; 5,524 | 4,115; 3,599; 5,371 |
 
 So the serial section is shorter, but **no gain in throughput has been measured**: that machine had no idle core for the second job, which costs a wake-up and cold reads of
-the pages. After these runs, records are deferred only while work waits under 1 ms for a thread. A store stall also reaches the count, and is harmless.
-If one database does not pass 8,800 commits/s on a quiet machine, remove it.
+the pages. With idle cores, one run reached 9,300 commits/s, but at a p99 of 236 ms instead of 68-77 ms. Two further runs had a contended host.
+A gain of about 6% in one run does not reach 11,000, and does not pay for a second path through the commit with two constants. So it is removed.
 
 ## Lock chains on small nodes
 

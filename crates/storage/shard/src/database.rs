@@ -15,27 +15,17 @@ pub struct DatabaseView<V = VersionSummary> {
     pub version: V,
 }
 
-/// A commit that has no position in the log yet, because its record or an earlier one is not ready.
+/// A commit that has no position in the log yet, because its blob or an earlier one is uploading.
 pub(crate) struct UnloggedCommit {
     pub version: Arc<Version>,
-    pub record: UnloggedRecord,
-    pub receipt: Option<Receipt>,
-    pub unix_time_ms: u64,
-    pub lsn_sender: oneshot::Sender<Lsn>,
-}
-
-pub(crate) enum UnloggedRecord {
-    /// The job that encodes it has a clone, by which it finds the commit.
-    Encoding(Arc<()>),
-    Encoded(EncodedRecord),
-}
-
-pub(crate) struct EncodedRecord {
     pub payload: Payload,
     pub is_uploading: bool,
-    pub size_bytes: u64,
+    pub receipt: Option<Receipt>,
+    pub unix_time_ms: u64,
+    pub record_bytes: u64,
     /// For the record and the receipt.
     pub charge: Charge,
+    pub lsn_sender: oneshot::Sender<Lsn>,
 }
 
 /// The versions of a database are, from oldest to newest: `durable`, `logged`, `unlogged`.
@@ -83,11 +73,6 @@ impl Database {
 
     pub fn get_latest_version(&self) -> &Arc<Version> {
         self.unlogged.back().map_or(self.get_logged_version(), |commit| &commit.version)
-    }
-
-    /// Returns the number of commits that are not known to be durable.
-    pub fn count_pending_commits(&self) -> usize {
-        self.logged.len() + self.unlogged.len()
     }
 
     pub fn get_logged_version(&self) -> &Arc<Version> {

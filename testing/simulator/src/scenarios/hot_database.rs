@@ -1,4 +1,4 @@
-//! A database with so many commits in flight that their records are encoded outside its write lock.
+//! Random faults beside a database with many commits in flight.
 
 use std::time::Duration;
 

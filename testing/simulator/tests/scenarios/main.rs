@@ -147,10 +147,8 @@ fn writes_wait_for_merges_past_their_bound() {
 }
 
 #[test]
-fn guarantees_hold_for_records_that_are_encoded_outside_the_write_lock() {
-    let summary = assert_seeds_pass(Scenario::FaultsBesideHotDatabase, 100);
-    let seed_count = summary.coverage.get_count("flotilla_deferred_records_total");
-    assert!(seed_count >= 10, "only {seed_count} seeds deferred a record");
+fn guarantees_hold_beside_a_hot_database() {
+    assert_seeds_pass(Scenario::FaultsBesideHotDatabase, 100);
 }
 
 #[test]
