@@ -56,7 +56,7 @@ A join makes 18 small requests and their deletion. A stall of one kind of reques
 | Hangs of the other kinds | 0.4-0.5 s, the time of the probes themselves |
 
 The other databases' p99 was **57-280 ms** (target 25 ms). Each later fault came 3 s after a node had refilled, when the standbys were probably still cold: the times match those [without standbys](standbys.md).
-That was not confirmed by a run with a longer interval. In a smaller run on a saturated machine, the seal ended 2.2-3.1 s after a pause or a hang, and the remaining time was spent after it.
+That is not the whole cause. With 45 s between faults, on a machine with a load average of 60-80, the pause took **3.1 s** and the hang of the log **4.2 s**: the first database committed after 1.8 and 2.1 s, of which the seal took 0.9 and 0.6 s. In a smaller run on a saturated machine, the seal ended 2.2-3.1 s after a pause or a hang, and the remaining time was spent after it.
 
 Other stores had three nodes, 3,000 databases, 120 s of the standard mix and a kill, on a machine with a load average of 100-180. So their times say little.
 

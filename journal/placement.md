@@ -95,6 +95,9 @@ return ended after 18 s, against over 36 s (the limit). And its downloads no lon
 A third cause remained with the default cost of an idle shard: balancing by counts undid the moves of relief, with 13 and 19 moves after a store outage, which ended after 28 and 31.5 s of the allowed 31.7 s.
 A receiver now gets no busy shard that makes it the busier node, and for two minutes after any saturation, uneven counts have the wide tolerance of the next section.
 
+That is still not enough. In two builds, seed 30 with the default cost recovered from the outage after 25 s, and then later than the limit; with the scaled cost it took 21.5 and 29 s. Commits had stopped failing after 23.5 s, but
+a node that was still saturated gave away one more shard. Relief needs an unsaturated receiver, so it starts late when all nodes are saturated. Evening out the loads before the links are full was not tried.
+
 ## Drift
 
 At the standard load, three nodes moved 31-38 shards in five of six runs of 20 s. The three busiest databases have 12% of a node's load each, and change every 200 s. So a node's load has a
