@@ -49,6 +49,17 @@ impl Archive {
         wait_until("the archive is complete", check_archive).await.unwrap();
     }
 
+    async fn list_keys(&self, prefix: &str) -> Vec<String> {
+        let (cluster, prefix) = (&self.harness.cluster, format!("{STORE_PREFIX}/archive/{prefix}"));
+        let bucket = cluster.get_store_endpoint(STORE_CALLER).bucket;
+        cluster.get_store().list_keys(&bucket, &prefix).await.unwrap()
+    }
+
+    async fn delete_object(&self, key: &str) {
+        let bucket = self.harness.cluster.get_store_endpoint(STORE_CALLER).bucket;
+        self.harness.cluster.get_store().delete_object(&bucket, key).await.unwrap();
+    }
+
     /// Returns a cluster with one node, and the output of the command.
     async fn recover_cluster(&self, options: &str) -> (Harness, String) {
         let target = start_empty_store(ClusterConfig::new_small(BINARY, 0)).await;
@@ -252,4 +263,93 @@ async fn node_starts_and_commits_while_its_archive_is_down_and_then_catches_up()
     archive.wait_until_complete().await;
     archive.harness.run_command("export shop shop.db --store STORE").await.expect_success();
     assert_eq!(query_file(&archive.harness.get_path("shop.db"), COUNT_ITEMS), 50);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_warns_of_an_emptied_archive() {
+    let archive = Archive::start().await;
+    let config = archive.configure_cluster(1).with_node_flag("--segment-period", "100ms");
+    let source = Harness::new(Cluster::start(config).await.unwrap());
+    archive.wait_until_complete().await;
+    for key in archive.list_keys("").await {
+        archive.delete_object(&key).await;
+    }
+    source.cluster.get_node(0).wait_for_log("the archive was emptied").await.unwrap();
+    let has_warning = async || {
+        let metrics = source.cluster.get_client(0).get_metrics().await?;
+        let value = metrics.get_value("flotilla_warning{cause=\"archive_behind\"}");
+        ensure!(value == 1.0, "there is no warning");
+        Ok(())
+    };
+    wait_until("the node warns", has_warning).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_chunk_after_the_last_base_is_reported() {
+    let archive = Archive::start().await;
+    let config = archive.configure_cluster(1).with_node_flag("--shard-count", "1");
+    let config = config.with_node_flag("--segment-period", "100ms");
+    let config = config.with_node_flag("--snapshot-period", "1h");
+    let source = Harness::new(Cluster::start(config).await.unwrap());
+    for name in ["a", "b", "c"] {
+        create_items(&source, name, 1).await;
+        archive.wait_until_complete().await;
+    }
+    drop(source);
+    let chunk_keys = archive.list_keys("records").await;
+    archive.delete_object(&chunk_keys[chunk_keys.len() - 2]).await;
+    let stderr = archive.harness.run_command("verify --store STORE").await.stderr;
+    assert!(stderr.contains("a gap in the archive"), "{stderr}");
+    let (_, output) = archive.recover_cluster("").await;
+    assert!(output.contains("a gap in the archive"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_of_a_recovered_cluster_keeps_its_start_through_a_kill() {
+    let archive = Archive::start().await;
+    let source = Harness::new(Cluster::start(archive.configure_cluster(1)).await.unwrap());
+    create_items(&source, "shop", 3).await;
+    archive.wait_until_complete().await;
+    drop(source);
+    let (target, _) = archive.recover_cluster("").await;
+    let (client, node) = (target.cluster.get_client(0), target.cluster.get_node(0));
+    let get_start_ms = async || {
+        client.describe_database("shop").await.unwrap()["earliest_restorable_at_ms"]
+            .as_u64()
+            .unwrap()
+    };
+    let start_ms = get_start_ms().await;
+    node.kill();
+    node.start(CacheState::Deleted).await.unwrap();
+    node.wait_until_healthy().await.unwrap();
+    assert_eq!(get_start_ms().await, start_ms);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a recovery has neither the fork nor its deleted parent")]
+async fn recovery_keeps_a_fork_or_its_deleted_parent() {
+    let archive = Archive::start().await;
+    let source = Harness::new(Cluster::start(archive.configure_cluster(1)).await.unwrap());
+    create_items(&source, "shop", 3).await;
+    let time = get_timestamp();
+    archive.wait_until_complete().await;
+    let hold =
+        Fault::new(FaultEffect::Hold).with_kind(RequestKind::Put).with_class(KeyClass::Layers);
+    archive.harness.cluster.get_store().add_fault(hold).await.unwrap();
+    source.run_command("db fork shop renamed").await.expect_success();
+    source.cluster.get_client(0).delete_database("shop").await.unwrap();
+    let list_names = async |options: &str| {
+        let command = format!("list --store STORE --json{options}");
+        archive.harness.run_command(&command).await.expect_json()["namespaces"].to_string()
+    };
+    let has_deletion = async || {
+        ensure!(!list_names("").await.contains("shop"), "the deletion is not archived");
+        Ok(())
+    };
+    wait_until("the deletion is archived", has_deletion).await.unwrap();
+    assert!(list_names(&format!(" --timestamp {time}")).await.contains("shop"));
+    assert!(
+        list_names("").await.contains("renamed"),
+        "known issue: a recovery has neither the fork nor its deleted parent"
+    );
 }

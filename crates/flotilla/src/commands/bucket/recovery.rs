@@ -144,6 +144,11 @@ fn format_summary(summary: &Summary) -> String {
         (Some(end), None) => format!("Every change before {end} is restored. Repeat later deletions and revocations of tokens."),
         (None, _) => "The archive was never complete, so any change may be missing. Revoke all tokens.".to_owned(),
     });
+    if let (Some(end), None) = (summary.complete_until, summary.timestamp) {
+        lines.push(format!(
+            "Some later changes are restored too, such as a deletion without the fork before it. `--timestamp {end}` omits them."
+        ));
+    }
     if let count @ 1.. = summary.shards_with_gaps.len() {
         lines.push(format!(
             "But a gap in the archive may leave {count} shards at an earlier state."

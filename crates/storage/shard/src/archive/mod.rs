@@ -9,8 +9,8 @@ mod recovery;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use flotilla_format::archive::{
@@ -72,6 +72,8 @@ pub struct Archiver {
     shards: Arc<OwnedShards>,
     period: Duration,
     archives: Mutex<BTreeMap<(ShardId, Epoch), Arc<ShardArchive>>>,
+    /// Whether objects that it had stored are gone. Only a new incarnation copies them again.
+    is_emptied: AtomicBool,
     chunk_permits: Semaphore,
     base_permits: Semaphore,
     chunk_buffer: Semaphore,
@@ -102,6 +104,7 @@ impl Archiver {
             shards,
             period: segment_period * PERIODS_PER_CHUNK,
             archives: Mutex::default(),
+            is_emptied: AtomicBool::new(false),
             chunk_permits: Semaphore::new(MAX_CONCURRENT_CHUNKS),
             base_permits: Semaphore::new(MAX_CONCURRENT_BASES),
             chunk_buffer: Semaphore::new(BUFFER_BYTES as usize),
@@ -122,6 +125,7 @@ impl Archiver {
         let get_shard_lag = |shard: &Arc<Shard>| {
             let time_ms = archives
                 .get(&(shard.id, shard.epoch))
+                .filter(|_| !self.is_emptied.load(Relaxed))
                 .map_or(0, |archive| archive.complete_time_ms.load(Relaxed));
             Duration::from_millis(now_ms.saturating_sub(time_ms))
                 .min(self.context.runtime.get_elapsed_time(shard.claim_time))
@@ -221,13 +225,21 @@ impl Archiver {
         let mut times =
             BTreeMap::from_iter(stored.map(|stored| stored.value.0).unwrap_or_default());
         loop {
-            self.context.runtime.sleep(self.period / 2).await;
             for ((shard, _), archive) in self.archives.lock().iter() {
                 let time_ms = times.entry(*shard).or_default();
                 *time_ms = archive.complete_time_ms.load(Relaxed).max(*time_ms);
             }
             let progress = ArchiveProgress(times.clone().into_iter().collect());
             self.store.put_if(key, progress.encode(), PutCondition::None).await;
+            self.context.runtime.sleep(self.period / 2).await;
+            // Another node may have written the timeline again, and the PUT above may have followed the loss.
+            let objects = join(self.store.get(key, None), self.store.get(TIMELINE_KEY, None)).await;
+            if objects.0.is_none() || objects.1.is_none() {
+                self.is_emptied.store(true, Relaxed);
+                return tracing::error!(
+                    "the archive was emptied: restart each node to fill it again"
+                );
+            }
         }
     }
 

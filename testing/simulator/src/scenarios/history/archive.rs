@@ -79,8 +79,7 @@ async fn recover_cluster(
                 .recover_cluster(&target, |_, _| ())
                 .await
         };
-        // Only the attempt that folds a shard reports its gap.
-        while time.is_none() && random::generate_bool(0.5) {
+        while random::generate_bool(0.5) {
             run_with_timeout(random::generate_log_uniform_duration(8..512), attempt()).await;
         }
         let report = attempt().await?;
