@@ -83,9 +83,10 @@ Now only the first 32 writes of a queue have a dry run.
 | Commits a second of `aged`, of 500, in the 80 s after the node was paused for 7 s | 285-340 | 676, then 490-513 |
 | The simulator's `queue-of-cold-updates`: 1,500 updates at once | 7.8 s | 2.9-3.7 s |
 
-No whole hour has run with that change. In the second build, GETs per commit were 1.59 in minutes 10-20 and 1.60 in minutes 20-30.
+With that change, a run of 12 minutes held 497-504 commits a second in each minute. No whole hour has run with it. In the second build, GETs per commit were 1.59 in minutes 10-20 and 1.60 in minutes 20-30.
 
-The first hour's final check took 1,050 s, most of it for the large database, whose rows the updates have scattered over its layers.
+The first hour's final check took 1,050 s, most of it for the large database, whose rows the updates have scattered over its layers. The window ahead of a scan does not fix that:
+the checks of the second hour and of the 12 minutes were stopped after 18 and 11 minutes, so those two runs are not verified.
 
 ### Deletions
 
