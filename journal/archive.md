@@ -58,3 +58,10 @@ One run, with a debug build on a machine whose load average was about 100, and t
 | From the start of three nodes to a list of all databases | 1.0 s |
 
 100,000 databases were not measured, nor the effect on the commit latency.
+
+## A fork and its deleted parent
+
+A recovery can apply a deletion whose preceding fork, in another shard, still lacks its packs. Omitting the deletions after the archive's complete time, and starting from the last base
+without one, fixed the directed test but lost commits in seed 23 of `archive-under-faults`, so it was not kept. There the complete time had gone back from 30.3 s to 4.1 s after the nodes
+were killed, perhaps by a late write of an old progress report. The earlier base then lay before a gap, and the omitted deletion had been followed by further records of that name.
+A next attempt needs a complete time that never decreases, must apply a deletion as soon as its name has a later record, and must use the last base if the earlier one meets a gap.

@@ -8,7 +8,7 @@ Exit codes:
   1  failure; a refused request has had no effect
   2  invalid arguments
   3  the outcome of a write is unknown, or could not be printed
-  4  `verify`, `repair` or `db check` found damage";
+  4  `verify`, `repair` or `db check` found damage, or an archive has a gap";
 
 /// The errors, or their contexts, that have an exit code of their own.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +21,8 @@ pub enum Failure {
     BucketDamaged(usize),
     #[error("{0} of the databases are damaged")]
     DatabasesDamaged(usize),
+    #[error("a gap in the archive may leave {0} shards at an earlier state")]
+    ArchiveGaps(usize),
     #[error("interrupted")]
     Interrupted,
     /// The reader of standard output, such as `head`, has exited.
@@ -33,7 +35,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let code = match error.downcast_ref() {
         None => 1,
         Some(Failure::OutcomeUnknown | Failure::ResultLost) => 3,
-        Some(Failure::BucketDamaged(_) | Failure::DatabasesDamaged(_)) => 4,
+        Some(
+            Failure::BucketDamaged(_) | Failure::DatabasesDamaged(_) | Failure::ArchiveGaps(_),
+        ) => 4,
         Some(Failure::Interrupted) => 130,
         Some(Failure::OutputClosed) => return ExitCode::from(141),
     };

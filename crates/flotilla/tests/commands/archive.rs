@@ -298,10 +298,20 @@ async fn missing_chunk_after_the_last_base_is_reported() {
     drop(source);
     let chunk_keys = archive.list_keys("records").await;
     archive.delete_object(&chunk_keys[chunk_keys.len() - 2]).await;
-    let stderr = archive.harness.run_command("verify --store STORE").await.stderr;
-    assert!(stderr.contains("a gap in the archive"), "{stderr}");
-    let (_, output) = archive.recover_cluster("").await;
-    assert!(output.contains("a gap in the archive"), "{output}");
+    archive
+        .harness
+        .run_command("verify --store STORE")
+        .await
+        .expect_failure(4, "a gap in the archive");
+    let target = start_empty_store(ClusterConfig::new_small(BINARY, 0)).await;
+    let command = format!("restore --from {} --store STORE", archive.url);
+    let outcome = target.run_command(&command).await;
+    assert!(
+        outcome.exit_code == Some(4) && outcome.stdout.contains("a gap in the archive"),
+        "{outcome:?}"
+    );
+    target.run_command("verify --store STORE").await.expect_success();
+    archive.harness.run_command(&command).await.expect_failure(1, "not empty");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use async_trait::async_trait;
@@ -30,6 +32,7 @@ struct ArchiveView {
     recovery: Arc<Recovery>,
     archive: Arc<dyn StoreBackend>,
     memory: Arc<MemoryBackend>,
+    gap_count: Arc<AtomicUsize>,
     /// Each is folded at its first read. `None` if that has failed.
     manifests: Mutex<BTreeMap<ShardId, Shared<BoxFuture<'static, Option<Bytes>>>>>,
 }
@@ -73,10 +76,12 @@ pub(super) fn describe_error(error: RecoveryError) -> anyhow::Error {
     }
 }
 
+/// The view adds 1 to `gap_count` for each shard with a gap that is read.
 pub(super) fn create_view(
     runtime: &Runtime,
     backends: &StoreBackends,
     recovery: Arc<Recovery>,
+    gap_count: Arc<AtomicUsize>,
 ) -> Store {
     let (memory, manifests) = Default::default();
     let view = ArchiveView {
@@ -84,6 +89,7 @@ pub(super) fn create_view(
         recovery,
         archive: backends.background.clone(),
         memory,
+        gap_count,
         manifests,
     };
     create_store(runtime, Arc::new(view))
@@ -109,11 +115,13 @@ impl ArchiveView {
         let start_folding = || {
             let (recovery, output) =
                 (self.recovery.clone(), create_store(&self.runtime, self.memory.clone()));
+            let gap_count = self.gap_count.clone();
             let folding = async move {
                 let result = recovery.fold_shard(shard, &output).await.map_err(describe_error);
                 let recovered =
                     result.inspect_err(|error| eprintln!("error: shard {shard}: {error}")).ok()?;
                 if recovered.has_gap {
+                    gap_count.fetch_add(1, Relaxed);
                     eprintln!(
                         "warning: a gap in the archive may leave shard {shard} at an earlier state"
                     );

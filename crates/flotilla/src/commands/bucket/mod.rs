@@ -13,6 +13,8 @@ mod repair;
 mod verify;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -32,6 +34,7 @@ pub use repair::{RepairArguments, repair_bucket};
 pub use verify::verify_bucket;
 
 use self::log_stores::open_log_stores;
+use super::exit::Failure;
 use super::run_until_signal;
 use crate::store_arguments::StoreArguments;
 
@@ -117,17 +120,22 @@ fn run_without_log_stores(
         let (backends, settings) = arguments.stores.connect_stores()?;
         let settings = LogBucketSettings { abandoned_names, ..settings };
         let archive = arguments.stores.connect_archive(&arguments.stores.store)?;
+        let gap_count = Arc::<AtomicUsize>::default();
         let opening = open_bucket(
             Store::new(runtime.clone(), &backends),
             settings,
             archive,
             arguments.timestamp,
+            gap_count.clone(),
         );
         let bucket = runtime.run_on(Pool::Background, opening).await;
         command(
             bucket.with_context(|| format!("cannot read {}", arguments.stores.describe_store()))?,
         )
-        .await
+        .await?;
+        let gap_count = gap_count.load(Relaxed);
+        ensure!(gap_count == 0, Failure::ArchiveGaps(gap_count));
+        Ok(())
     }))
 }
 
@@ -137,6 +145,7 @@ async fn open_bucket(
     settings: LogBucketSettings,
     archive: StoreBackends,
     time: Option<Timestamp>,
+    gap_count: Arc<AtomicUsize>,
 ) -> Result<Bucket> {
     // A single request, so that a wrong endpoint or wrong credentials are reported at once.
     let cluster = store.try_get(CLUSTER_KEY).await;
@@ -153,7 +162,7 @@ async fn open_bucket(
                 }
                 None => eprintln!("warning: this archive is not complete for any time yet"),
             }
-            store = archive::create_view(runtime, &archive, recovery);
+            store = archive::create_view(runtime, &archive, recovery, gap_count);
         }
         result => {
             result?;

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::ShardId;
 use flotilla_node::Timestamp;
 use flotilla_runtime::{Pool, Runtime};
@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use super::READ_TIMEOUT;
 use super::archive::{describe_error, open_archive};
+use crate::commands::exit::Failure;
 use crate::commands::output::{format_size, print_change};
 use crate::commands::run_until_signal;
 use crate::store_arguments::{connect_archive, connect_store, describe_store};
@@ -73,7 +74,12 @@ pub fn recover_cluster(arguments: &RecoveryArguments) -> Result<()> {
     let platform = SystemPlatform::new().context("cannot start threads")?;
     let runtime = Runtime::new(platform.clone());
     let summary = platform.run_main(run_until_signal(run_recovery(&runtime, arguments)))?;
-    print_change(arguments.json, &summary, format_summary)
+    print_change(arguments.json, &summary, format_summary)?;
+    ensure!(
+        summary.shards_with_gaps.is_empty(),
+        Failure::ArchiveGaps(summary.shards_with_gaps.len())
+    );
+    Ok(())
 }
 
 async fn run_recovery(runtime: &Runtime, arguments: &RecoveryArguments) -> Result<Summary> {

@@ -159,6 +159,7 @@ impl Recovery {
         let records = target.list(NODE_PREFIX).await;
         if records.iter().any(|entry| entry.key != RecoveryMarker::KEY)
             || records.is_empty() && !target.list(MANIFEST_PREFIX).await.is_empty()
+            || target.get(TIMELINE_KEY, None).await.is_some()
         {
             return Err(RecoveryError::TargetInUse);
         }
