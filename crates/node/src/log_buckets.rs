@@ -74,13 +74,16 @@ pub async fn abandon_log_buckets(store: &Store, names: &[String]) -> Result<(), 
         )));
     }
     seal_all_logs(store).await?;
-    while let Some(Versioned { mut value, version }) = read_registry(store).await?
-        && value.current.iter().any(|entry| names.contains(&entry.get_name()))
-    {
+    while let Some(Versioned { mut value, version }) = read_registry(store).await? {
+        let is_named = |entry: &LogBucketEntry| names.contains(&entry.get_name());
+        value.retired.extend(value.current.extract_if(.., |entry| is_named(entry)));
+        let ids = value.retired.iter().filter(|entry| is_named(entry)).map(|entry| entry.id);
+        let new_ids: Vec<_> = ids.filter(|id| !value.abandoned_ids.contains(id)).collect();
+        if new_ids.is_empty() {
+            break;
+        }
+        value.abandoned_ids.extend(new_ids);
         value.version += 1;
-        value
-            .retired
-            .extend(value.current.extract_if(.., |entry| names.contains(&entry.get_name())));
         store.swap_value(LOG_BUCKETS_KEY, Some(&version), value).await?;
     }
     Ok(())
@@ -145,7 +148,12 @@ async fn try_register(
         }
         current.push(entry);
     }
-    let new = LogBucketRegistry { version: old.version + 1, current, retired };
+    let new = LogBucketRegistry {
+        version: old.version + 1,
+        current,
+        retired,
+        abandoned_ids: old.abandoned_ids,
+    };
     let version = stored.as_ref().map(|stored| &stored.version);
     let SwapOutcome::Stored(new) = store.swap_value(LOG_BUCKETS_KEY, version, new).await? else {
         return Ok(None);

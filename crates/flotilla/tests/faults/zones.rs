@@ -250,3 +250,34 @@ async fn repair_recovers_without_the_only_log_bucket() -> Result<()> {
     client.execute_sql("app", &["INSERT INTO t VALUES (3)"]).await?;
     fixture.require_bucket_command(&["verify"]).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn moved_shards_open_without_an_abandoned_log_bucket() -> Result<()> {
+    let config = ClusterConfig { log_store_count: 1, ..configure_cluster(2) };
+    let config = config.with_node_flag("--snapshot-period", "1h");
+    let fixture =
+        Fixture::start_idle(config.with_node_flag("--segment-period", "5s"), configure_workload())
+            .await?;
+    let (cluster, client) = (&fixture.cluster, fixture.cluster.get_client(0));
+    let names: Vec<_> = (0..16).map(|index| format!("app-{index}")).collect();
+    for name in &names {
+        client.create_database(name).await?;
+        client.execute_sql(name, &["CREATE TABLE t(a)", "INSERT INTO t VALUES (1)"]).await?;
+    }
+    // The manifests of the moved shards name parts of batches, and no snapshot replaces them.
+    fixture.add_fault(build_upload_fault(FaultEffect::Hang, KeyClass::Layers)).await?;
+    cluster.get_node(1).terminate().await?;
+    cluster.kill_all_nodes();
+    cluster.get_log_store(0).process.kill();
+    cluster.get_store().clear_faults().await?;
+    let repair = ["repair", "--yes", "--abandon-log-store", "s3://log-0/data"];
+    fixture.require_bucket_command(&repair).await?;
+    cluster.replace_log_store(0).await?;
+    cluster.start_stopped_nodes(CacheState::Deleted).await?;
+    cluster.wait_until_healthy().await?;
+    // The last commits may be lost with the bucket, but every shard must serve.
+    for name in names.iter().map(|name| format!("{name}-new")) {
+        client.create_database(&name).await?;
+    }
+    fixture.require_bucket_command(&["verify"]).await.map(drop)
+}

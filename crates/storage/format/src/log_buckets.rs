@@ -32,6 +32,8 @@ pub struct LogBucketRegistry {
     pub current: Vec<LogBucketEntry>,
     /// Earlier buckets, which the records of earlier incarnations may still name.
     pub retired: Vec<LogBucketEntry>,
+    /// The retired buckets whose objects the operator has given up. No read waits for them.
+    pub abandoned_ids: Vec<LogBucketId>,
 }
 
 impl StoredFormat for LogBucketRegistry {

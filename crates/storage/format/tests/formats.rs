@@ -284,7 +284,12 @@ fn golden_files_of_every_version_decode_to_the_same_values() {
     check_golden_file("identity", 4, ids[2]);
     let [current, retired] =
         [0, 1].map(|index| vec![LogBucketEntry { id: ids[index], url: format!("s3://{index}") }]);
-    check_golden_file("log-buckets", 4, LogBucketRegistry { version: 3, current, retired });
+    let abandoned_ids = vec![retired[0].id];
+    check_golden_file(
+        "log-buckets",
+        4,
+        LogBucketRegistry { version: 3, current, retired, abandoned_ids },
+    );
     for version in 1..=ClusterRecord::VERSION {
         check_golden_file("cluster", version, ClusterRecord { shard_count: 1024, secret: [7; 32] });
     }

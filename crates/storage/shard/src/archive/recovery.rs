@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::archive::{
-    ArchiveProgress, PROGRESS_PREFIX, RecoveryMarker, TIMELINE_KEY, Timeline,
+    ARCHIVE_PREFIX, ArchiveProgress, PROGRESS_PREFIX, RecoveryMarker, TIMELINE_KEY, Timeline,
 };
 use flotilla_format::keys::{CLUSTER_KEY, MANIFEST_PREFIX, NODE_PREFIX, format_manifest_key};
 use flotilla_format::{ClusterRecord, ShardId};
@@ -159,7 +159,7 @@ impl Recovery {
         let records = target.list(NODE_PREFIX).await;
         if records.iter().any(|entry| entry.key != RecoveryMarker::KEY)
             || records.is_empty() && !target.list(MANIFEST_PREFIX).await.is_empty()
-            || target.get(TIMELINE_KEY, None).await.is_some()
+            || target.get(&format!("{ARCHIVE_PREFIX}{TIMELINE_KEY}"), None).await.is_some()
         {
             return Err(RecoveryError::TargetInUse);
         }

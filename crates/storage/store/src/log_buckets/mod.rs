@@ -122,8 +122,11 @@ impl LogBuckets {
         }
         let result = read_registry(store).await.map_err(|error| error.to_string());
         let result = result.and_then(|registry| {
-            let LogBucketRegistry { current, retired, .. } =
+            let LogBucketRegistry { current, retired, abandoned_ids, .. } =
                 registry.map(|registry| registry.value).unwrap_or_default();
+            self.buckets
+                .lock()
+                .extend(abandoned_ids.into_iter().map(|id| (id, LogBucketRef::Abandoned)));
             let mut entries = current.iter().chain(&retired).filter(|e| ids.contains(&e.id));
             entries.try_for_each(|entry| self.add_bucket(entry))
         });
