@@ -8,6 +8,7 @@ mod duplicates;
 mod gate;
 mod history;
 mod keyed_outcomes;
+mod phases;
 mod rate_limiter;
 mod restrictions;
 mod sql;

@@ -83,6 +83,7 @@ impl Execution {
             true => CancellationToken::new(),
             false => self.abandonment.clone(),
         };
+        let body_bytes = self.request.body.len();
         let request = SqlRequest {
             options,
             access: match self.request.credential {
@@ -132,14 +133,13 @@ impl Execution {
             return self.release_outcome(database_id, outcome, client_receipt).await;
         };
         // The commit's own record confirms the ownership.
-        self.shard.wait_for_commit(ticket).await.map_err(|_| Failure::Moved)?;
+        let lsn = self.shard.wait_for_commit(ticket).await.map_err(|_| Failure::Moved)?;
         self.record_confirmation(start_time);
         if let Some(key) = receipt_key.filter(|_| self.abandonment.is_cancelled()) {
             self.shard.discard_large_response(&key);
         }
         self.shard.free_old_versions(&self.request.database, database_id);
-        executor.execution_times.record(end_time.saturating_sub(start_time));
-        executor.durability_times.record(executor.runtime.get_elapsed_time(end_time));
+        self.record_commit_phases(lsn, body_bytes, start_time..end_time);
         self.create_reply(outcome).await
     }
 

@@ -22,6 +22,7 @@ mod sealing;
 mod segments;
 mod slots;
 mod sweep;
+mod timeline;
 mod uploads;
 
 pub use blobs::{get_max_record_bytes, read_record_bytes};

@@ -16,6 +16,7 @@ use crate::confirmation::Confirmations;
 use crate::locations::Locations;
 use crate::quorum::BucketSet;
 use crate::segments::Retention;
+use crate::timeline::Timeline;
 
 #[derive(Clone, Debug)]
 pub struct LogConfig {
@@ -43,6 +44,8 @@ pub(crate) struct LogState {
     pub progress_time: Duration,
     /// The blobs that an upload, an entry or a segment still needs.
     pub live_blob_ids: BTreeSet<u64>,
+    pub send_times: Timeline,
+    pub durable_times: Timeline,
 }
 
 /// Removes the waiters that have left before the vector grows, since an outage wakes none.
@@ -112,6 +115,8 @@ impl Log {
                 locations: Locations::default(),
                 progress_time: Duration::ZERO,
                 live_blob_ids: BTreeSet::new(),
+                send_times: Timeline::default(),
+                durable_times: Timeline::default(),
             }),
             runtime: runtime.clone(),
             incarnation,
@@ -189,6 +194,12 @@ impl Log {
             }
             receiver.await.unwrap_or_default();
         }
+    }
+
+    /// Returns when a recent entry was first sent, and when it became durable.
+    pub fn find_upload_times(&self, lsn: Lsn) -> Option<(Duration, Duration)> {
+        let state = self.state.lock();
+        state.send_times.find_time(lsn).zip(state.durable_times.find_time(lsn))
     }
 
     /// Returns how long entries have been waiting without any becoming durable.

@@ -59,7 +59,7 @@ impl Log {
                 Step::WaitForWindow if now < retry_time => retry_time,
                 Step::WaitForWindow | Step::Send(_) => {
                     if let Step::Send(batch) = step {
-                        last_upload = Some(Arc::new(self.prepare_upload(batch)));
+                        last_upload = Some(Arc::new(self.prepare_upload(batch, now)));
                     }
                     let upload = last_upload.clone().expect("a closed window has a last slot");
                     self.runtime.spawn(Pool::Log, self.clone().upload_slot(upload));
@@ -72,10 +72,13 @@ impl Log {
         }
     }
 
-    fn prepare_upload(&self, Batch { slot, entries }: Batch) -> Upload {
+    fn prepare_upload(&self, Batch { slot, entries }: Batch, now: Duration) -> Upload {
         let lsns: Vec<_> = entries.iter().map(|(lsn, _)| *lsn).collect();
         let last_lsn = lsns.last().copied().unwrap_or_default();
-        let summary = self.state.lock().locations.summarize_batch(last_lsn, self.get_durable_lsn());
+        let mut state = self.state.lock();
+        state.send_times.record_progress(last_lsn, now);
+        let summary = state.locations.summarize_batch(last_lsn, self.get_durable_lsn());
+        drop(state);
         let (bytes, parts) = summary.encode_batch(slot, entries);
         metrics::counter!("flotilla_log_batches_total").increment(1);
         metrics::counter!("flotilla_log_bytes_total").increment(bytes.len() as u64);
@@ -150,11 +153,13 @@ impl Log {
         let was_waiting = state.batcher.is_waiting_for_link();
         state.locations.record_upload(&upload.parts);
         let durable_entries = state.batcher.record_upload(upload.slot, &upload.lsns);
+        let durable_lsn = state.batcher.get_durable_lsn();
         if !durable_entries.is_empty() {
-            state.progress_time = self.runtime.get_monotonic_time();
+            let now = self.runtime.get_monotonic_time();
+            state.progress_time = now;
+            state.durable_times.record_progress(durable_lsn, now);
             state.unsegmented.extend(durable_entries);
         }
-        let durable_lsn = state.batcher.get_durable_lsn();
         self.durable_lsn.store(durable_lsn.0, Ordering::Release);
         let remaining_waiters = state.waiters.split_off(&(durable_lsn + 1));
         let ready_waiters = std::mem::replace(&mut state.waiters, remaining_waiters);

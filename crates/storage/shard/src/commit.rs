@@ -107,11 +107,11 @@ impl Shard {
     }
 
     /// Waits until the commit is durable. After an error, the commit has had no effect.
-    pub async fn wait_for_commit(&self, ticket: CommitTicket) -> Result<(), ShardError> {
+    pub async fn wait_for_commit(&self, ticket: CommitTicket) -> Result<Lsn, ShardError> {
         let lsn = ticket.0.await.map_err(|_| ShardError::Stopped)?;
         let lsn = if is_mutated(Mutation::AcknowledgeBeforeUpload) { Lsn::ZERO } else { lsn };
         self.context.log.wait_until_durable(lsn).await;
-        Ok(())
+        Ok(lsn)
     }
 
     /// Waits until a transaction that a request has read is durable.

@@ -89,6 +89,8 @@ pub struct Route {
     pub deadline: Instant,
     /// Set to the index of the node that the request went to.
     pub node: usize,
+    /// Set to the size of the request's body.
+    pub body_bytes: u32,
     pub idempotency_key: Option<u64>,
     /// Whether the request goes to the database's last known owner, if that is healthy.
     pub prefers_owner: bool,
@@ -103,6 +105,7 @@ impl Route {
             excluded_node: None,
             deadline,
             node: 0,
+            body_bytes: 0,
             idempotency_key: None,
             prefers_owner: false,
             owner_index: None,
@@ -145,6 +148,7 @@ impl Client {
         body: Bytes,
     ) -> Result<Bytes, Failure> {
         let authorization = format!("Bearer {}", token.unwrap_or(&self.balancer.admin_token));
+        route.body_bytes = body.len() as u32;
         let deadline = route.deadline.into();
         let exchange = async {
             let first_choice = (route.random_value % self.pools.len() as u64) as usize;

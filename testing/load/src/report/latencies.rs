@@ -117,6 +117,7 @@ mod tests {
             lag_us: 0,
             database: 0,
             payload_bytes: 0,
+            body_bytes: 0,
             node: 0,
             class: Class::Commit,
             outcome: Outcome::Refused,

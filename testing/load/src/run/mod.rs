@@ -214,7 +214,7 @@ impl Run {
             return Err(error);
         }
         if let Some(path) = &self.options.run.samples {
-            std::fs::write(path, recorder::format_samples(&samples))
+            std::fs::write(path, recorder::format_samples(&samples, &self.dataset, start_time))
                 .with_context(|| format!("cannot write {path:?}"))?;
         }
         let mut report = build_report(&self, &samples, resources, start_time, duration);

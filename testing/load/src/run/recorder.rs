@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::client::{Failure, Outcome};
+use crate::data::dataset::Dataset;
 use crate::report::{FailureCount, Violations};
 
 /// The `database` of a sample whose request has none in the dataset.
@@ -59,6 +60,8 @@ pub struct Sample {
     pub database: u32,
     /// Zero unless the request is a commit.
     pub payload_bytes: u32,
+    /// With the database and the time, it identifies the request in a node's trace.
+    pub body_bytes: u32,
     pub node: u16,
     pub class: Class,
     pub outcome: Outcome,
@@ -78,11 +81,17 @@ impl Sample {
     }
 }
 
-pub fn format_samples(samples: &[Sample]) -> String {
-    let mut text = "scheduled_us,latency_us,lag_us,database,node,class,outcome\n".to_owned();
-    for Sample { scheduled_us, latency_us, lag_us, database, node, class, outcome, .. } in samples {
+pub fn format_samples(samples: &[Sample], dataset: &Dataset, start_time: SystemTime) -> String {
+    let start_us = start_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+    let mut text =
+        "body_bytes,scheduled_unix_us,latency_us,lag_us,database,node,class,outcome\n".to_owned();
+    for sample in samples {
+        let Sample { body_bytes, latency_us, lag_us, node, class, outcome, .. } = sample;
+        let time = start_us + sample.scheduled_us;
+        let database = dataset.databases.get(sample.database as usize);
+        let name = database.map_or("", |database| &database.name);
         text += &format!(
-            "{scheduled_us},{latency_us},{lag_us},{database},{node},{class:?},{outcome:?}\n"
+            "{body_bytes},{time},{latency_us},{lag_us},{name},{node},{class:?},{outcome:?}\n"
         );
     }
     text

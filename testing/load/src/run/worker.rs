@@ -155,6 +155,7 @@ impl Worker {
             lag_us: convert(request.lag),
             database: request.database,
             payload_bytes,
+            body_bytes: request.route.body_bytes,
             node: request.route.node as u16,
             class: request.class,
             outcome,

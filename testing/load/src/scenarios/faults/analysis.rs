@@ -201,6 +201,7 @@ mod tests {
             lag_us: 0,
             database: 0,
             payload_bytes: 1000,
+            body_bytes: 1000,
             node,
             class: Class::Commit,
             outcome,
