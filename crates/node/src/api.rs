@@ -63,7 +63,7 @@ impl Credential {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum TokenScope {
     /// Issued by the cluster. Valid while the lineage and the generation equal those of the database.
-    Exact { database_id: DatabaseId, token_generation: u32 },
+    Exact { database_id: DatabaseId, token_generation: u64 },
     /// Issued elsewhere. Valid if the database was created, and its tokens were last revoked, before
     /// this time.
     IssuedAt { unix_time_ms: u64 },
@@ -238,7 +238,7 @@ pub struct DatabaseInfo {
     /// The peer address of the node that serves the database.
     pub owner: String,
     pub id: DatabaseId,
-    pub token_generation: u32,
+    pub token_generation: u64,
     pub created_at_ms: u64,
     pub last_commit_at_ms: u64,
     pub size_bytes: u64,

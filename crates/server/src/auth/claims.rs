@@ -39,7 +39,7 @@ pub struct Claims {
     #[serde(rename = "dbid")]
     database_id: Option<String>,
     #[serde(rename = "gen")]
-    token_generation: Option<u32>,
+    token_generation: Option<u64>,
 }
 
 /// Some JWT libraries read only integers.

@@ -85,7 +85,7 @@ impl StoredFormat for NodeRecord {
 pub struct DatabaseSettings {
     pub max_size_bytes: u64,
     /// Tokens that the cluster issued for an earlier generation are revoked.
-    pub token_generation: u32,
+    pub token_generation: u64,
     /// Tokens that were issued elsewhere before this time are revoked.
     pub tokens_valid_from_ms: u64,
     #[serde(with = "crate::restrictions")]
@@ -94,8 +94,8 @@ pub struct DatabaseSettings {
 
 impl DatabaseSettings {
     pub fn revoke_tokens(&mut self, now_ms: u64) {
-        // A count would repeat after a restore of the bucket, and make revoked tokens valid.
-        self.token_generation = (self.token_generation + 1).max((now_ms / 1000) as u32);
+        // A count, or a unit that successive revocations outrun, would repeat after a recovery and validate lost tokens.
+        self.token_generation = (self.token_generation + 1).max(now_ms);
         self.tokens_valid_from_ms = self.tokens_valid_from_ms.max(now_ms);
     }
 }
@@ -287,7 +287,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue: a repeated revocation reuses a generation")]
     fn revocation_after_a_recovery_passes_the_generations_of_the_lost_bucket() {
         let mut recovered = DatabaseSettings {
             max_size_bytes: 0,
@@ -299,9 +298,6 @@ mod tests {
         lost.revoke_tokens(5000);
         lost.revoke_tokens(5100);
         recovered.revoke_tokens(6900);
-        assert!(
-            recovered.token_generation > lost.token_generation,
-            "known issue: a repeated revocation reuses a generation"
-        );
+        assert!(recovered.token_generation > lost.token_generation);
     }
 }

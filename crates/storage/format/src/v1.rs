@@ -15,7 +15,7 @@ use crate::{
 #[serde(remote = "crate::DatabaseSettings")]
 struct DatabaseSettings {
     max_size_bytes: u64,
-    token_generation: u32,
+    token_generation: u64,
     tokens_valid_from_ms: u64,
     #[serde(skip)]
     restrictions: Restrictions,
