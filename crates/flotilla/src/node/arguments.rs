@@ -35,6 +35,9 @@ pub struct NodeArguments {
 
     /// A second store, with the parameters of --store, that gets every change within seconds; `flotilla restore`
     /// rebuilds the cluster from it. Give all nodes the same one
+    // It gains the survival of the main bucket's loss, with at most 10 s of commits. It is off because it needs a second
+    // bucket, which no default can name, and uploads and stores everything once more. Turn it on for all data that
+    // must outlive one bucket, account or region. `journal/archive.md` has the design and its measurements.
     #[arg(long, value_name = "s3://BUCKET/PREFIX", help_heading = "History")]
     pub archive: Option<String>,
 

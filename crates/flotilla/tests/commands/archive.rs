@@ -1,6 +1,9 @@
 //! The archive, the commands that read it alone, and the recovery of a cluster.
 
 use anyhow::ensure;
+use flotilla_format::DatabaseName;
+use flotilla_format::archive::{BaseKey, ChunkKey};
+use flotilla_format::keys::format_pack_prefix;
 use flotilla_node::Timestamp;
 use flotilla_testkit::{CacheState, Cluster, ClusterConfig, STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
@@ -266,22 +269,24 @@ async fn node_starts_and_commits_while_its_archive_is_down_and_then_catches_up()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn node_warns_of_an_emptied_archive() {
+async fn node_fills_an_emptied_archive_again() {
     let archive = Archive::start().await;
     let config = archive.configure_cluster(1).with_node_flag("--segment-period", "100ms");
     let source = Harness::new(Cluster::start(config).await.unwrap());
+    create_items(&source, "shop", 50).await;
     archive.wait_until_complete().await;
     for key in archive.list_keys("").await {
         archive.delete_object(&key).await;
     }
     source.cluster.get_node(0).wait_for_log("the archive was emptied").await.unwrap();
-    let has_warning = async || {
-        let metrics = source.cluster.get_client(0).get_metrics().await?;
-        let value = metrics.get_value("flotilla_warning{cause=\"archive_behind\"}");
-        ensure!(value == 1.0, "there is no warning");
+    let export = async || {
+        let outcome =
+            archive.harness.run_command("export shop shop.db --force --store STORE").await;
+        ensure!(outcome.exit_code == Some(0), "{outcome:?}");
         Ok(())
     };
-    wait_until("the node warns", has_warning).await.unwrap();
+    wait_until("the archive has the database", export).await.unwrap();
+    assert_eq!(query_file(&archive.harness.get_path("shop.db"), COUNT_ITEMS), 50);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -335,31 +340,57 @@ async fn history_of_a_recovered_cluster_keeps_its_start_through_a_kill() {
     assert_eq!(get_start_ms().await, start_ms);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a recovery has neither the fork nor its deleted parent")]
-async fn recovery_keeps_a_fork_or_its_deleted_parent() {
+/// Forks `shop` and deletes it, while the fork's pack cannot be archived. With `awaits_base`, a base passes the deletion.
+async fn check_fork_with_deleted_parent(awaits_base: bool) {
     let archive = Archive::start().await;
-    let source = Harness::new(Cluster::start(archive.configure_cluster(1)).await.unwrap());
+    let snapshot_period = if awaits_base { "500ms" } else { "1h" };
+    let config = archive.configure_cluster(1).with_node_flag("--snapshot-period", snapshot_period);
+    let source = Harness::new(Cluster::start(config).await.unwrap());
+    let client = source.cluster.get_client(0);
     create_items(&source, "shop", 3).await;
-    let time = get_timestamp();
+    create_items(&source, "obsolete", 3).await;
+    client.delete_database("obsolete").await.unwrap();
+    let token = source.run_command("token create shop").await.expect_success();
     archive.wait_until_complete().await;
+    let get_shard = |name: &str| name.parse::<DatabaseName>().unwrap().get_shard(32);
+    let fork_packs = format!("{STORE_PREFIX}/archive/{}", format_pack_prefix(get_shard("renamed")));
     let hold =
-        Fault::new(FaultEffect::Hold).with_kind(RequestKind::Put).with_class(KeyClass::Layers);
+        Fault::new(FaultEffect::Hold).with_kind(RequestKind::Put).with_key_prefix(fork_packs);
     archive.harness.cluster.get_store().add_fault(hold).await.unwrap();
     source.run_command("db fork shop renamed").await.expect_success();
-    source.cluster.get_client(0).delete_database("shop").await.unwrap();
-    let list_names = async |options: &str| {
-        let command = format!("list --store STORE --json{options}");
-        archive.harness.run_command(&command).await.expect_json()["namespaces"].to_string()
-    };
+    client.execute_sql("shop", &["DELETE FROM items WHERE id = 1"]).await.unwrap();
+    client.delete_database("shop").await.unwrap();
+    let shard = get_shard("shop");
+    let mut names = (0..).map(|index| format!("later-{index}"));
+    let later_name = names.find(|name| get_shard(name) == shard).unwrap();
+    client.create_database(&later_name).await.unwrap();
     let has_deletion = async || {
-        ensure!(!list_names("").await.contains("shop"), "the deletion is not archived");
+        let list = archive.harness.run_command("list --store STORE").await.stdout;
+        let last_key = archive.list_keys(&ChunkKey::format_prefix(shard)).await.pop().unwrap();
+        let last_sequence = ChunkKey::parse_key(&last_key).unwrap().last;
+        let base_key = archive.list_keys(&BaseKey::format_prefix(shard)).await.pop().unwrap();
+        let has_base = BaseKey::parse_key(&base_key).unwrap().checkpoint >= last_sequence;
+        ensure!(list.contains(&later_name) && has_base == awaits_base, "the archive is behind");
         Ok(())
     };
     wait_until("the deletion is archived", has_deletion).await.unwrap();
-    assert!(list_names(&format!(" --timestamp {time}")).await.contains("shop"));
-    assert!(
-        list_names("").await.contains("renamed"),
-        "known issue: a recovery has neither the fork nor its deleted parent"
-    );
+    drop(source);
+
+    let (target, _) = archive.recover_cluster("").await;
+    let client = target.cluster.get_client(0);
+    let token_client = client.with_token(Some(token.trim()));
+    assert_eq!(token_client.query_integer("shop", COUNT_ITEMS).await.unwrap(), 2);
+    for (name, status) in [("renamed", 404), ("obsolete", 404), (&later_name, 200)] {
+        assert_eq!(get_query_status(&client, name).await, status, "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_keeps_the_deleted_parent_of_a_missing_fork() {
+    check_fork_with_deleted_parent(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_keeps_the_deleted_parent_of_a_missing_fork_after_a_base() {
+    check_fork_with_deleted_parent(true).await;
 }

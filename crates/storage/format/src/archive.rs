@@ -33,6 +33,16 @@ pub struct ArchiveBase {
     pub unused_packs: Vec<PackId>,
     /// At least those since the previous base, ascending. They have the last revocations of deleted databases.
     pub deletions: Vec<DeletionEvent>,
+    /// The end of the chunks that continue the previous base, if this owner knows it.
+    pub chunk_end: ChunkEnd,
+}
+
+/// Shows that a gap after `sequence` does not affect the states up to `time_ms`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkEnd {
+    pub sequence: Sequence,
+    /// The shard had no later record at this Unix time.
+    pub time_ms: u64,
 }
 
 impl StoredFormat for ArchiveBase {

@@ -64,6 +64,12 @@ pub enum Scenario {
     ArchiveUnderFaults,
     /// An outage of the archive, and then the loss of the main bucket under load.
     BucketLoss,
+    /// A progress report reaches the archive after later ones.
+    LateProgressReport,
+    /// A recovery to a time before the last base, whose records are in no chunk yet.
+    BaseAheadOfChunks,
+    /// All objects of the archive are deleted beside running nodes.
+    EmptiedArchive,
     /// One log bucket has the only copy of a batch, and is destroyed.
     SingleBatchCopy,
     /// The same for a blob.
@@ -479,6 +485,9 @@ impl Scenario {
             Self::LongHistory => history::run_long_history().await,
             Self::ArchiveUnderFaults => history::archive::run_archive_under_faults().await,
             Self::BucketLoss => history::archive::run_bucket_loss().await,
+            Self::LateProgressReport => history::archive_rules::run_late_progress_report().await,
+            Self::BaseAheadOfChunks => history::archive_rules::run_base_ahead_of_chunks().await,
+            Self::EmptiedArchive => history::archive_rules::run_emptied_archive().await,
             Self::SingleBatchCopy => {
                 zone_rules::run_single_copy(OperationKind::Write, "log/").await
             }

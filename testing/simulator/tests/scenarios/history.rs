@@ -33,3 +33,18 @@ fn cluster_is_recovered_from_an_archive_that_was_written_under_random_faults() {
 fn archive_outage_delays_no_commit_and_bucket_loss_loses_at_most_ten_seconds() {
     assert_seeds_pass(Scenario::BucketLoss, 4);
 }
+
+#[test]
+fn late_progress_report_does_not_lower_the_complete_time() {
+    assert_seeds_pass(Scenario::LateProgressReport, 5);
+}
+
+#[test]
+fn base_ahead_of_its_chunks_is_no_gap_at_an_earlier_time() {
+    assert_seeds_pass(Scenario::BaseAheadOfChunks, 5);
+}
+
+#[test]
+fn emptied_archive_is_filled_again() {
+    assert_seeds_pass(Scenario::EmptiedArchive, 12);
+}

@@ -151,9 +151,7 @@ fn format_summary(summary: &Summary) -> String {
         (None, _) => "The archive was never complete, so any change may be missing. Revoke all tokens.".to_owned(),
     });
     if let (Some(end), None) = (summary.complete_until, summary.timestamp) {
-        lines.push(format!(
-            "Some later changes are restored too, such as a deletion without the fork before it. `--timestamp {end}` omits them."
-        ));
+        lines.push(format!("Some later commits are restored too. `--timestamp {end}` omits them."));
     }
     if let count @ 1.. = summary.shards_with_gaps.len() {
         lines.push(format!(

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
-use flotilla_format::archive::{ArchiveBase, BaseKey};
+use flotilla_format::archive::{ArchiveBase, BaseKey, ChunkEnd};
 use flotilla_format::{DeletionEvent, Manifest, PackId, StoredFormat};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::ObjectError;
 use futures::{StreamExt, stream};
 use tokio::sync::Notify;
 
-use super::{Archiver, ShardArchive, copy_pack, list_packs, reserve_bytes};
+use super::{Archiver, ChunkProgress, ShardArchive, copy_pack, list_packs, reserve_bytes};
 use crate::Shard;
 
 const MAX_CONCURRENT_PACKS: usize = 4;
@@ -21,29 +21,35 @@ struct BaseWriter<'a> {
     /// Those in the archive that no base of this owner has listed as unused.
     archived_packs: BTreeSet<PackId>,
     last_key: Option<BaseKey>,
+    /// Whether the archive may lack a base, whatever `last_key` says.
+    needs_base: bool,
 }
 
 impl Archiver {
     pub(super) async fn write_bases(&self, shard: &Shard, archive: &ShardArchive, signal: &Notify) {
-        let permit = self.base_permits.acquire().await;
-        // It also finds what an earlier owner has left. This owner knows nothing of the packs of a later one.
-        let packs = list_packs(&self.store, shard.id).await.into_keys();
-        let archived_packs = packs.filter(|id| id.epoch <= shard.epoch).collect();
-        drop(permit);
-        let mut writer = BaseWriter { archiver: self, shard, archived_packs, last_key: None };
+        let (archived_packs, last_key, needs_base) = Default::default();
+        let mut writer = BaseWriter { archiver: self, shard, archived_packs, last_key, needs_base };
+        writer.list_archived_packs().await;
+        let mut last_refill_count = 0;
         loop {
             signal.notified().await;
-            let (time_ms, packs) = {
+            let ChunkProgress { end, end_before_gap, packs, refill_count } = {
                 let mut progress = archive.chunk_progress.lock();
-                (progress.0, std::mem::take(&mut progress.1))
+                let (end_before_gap, packs) =
+                    (progress.end_before_gap.take(), std::mem::take(&mut progress.packs));
+                ChunkProgress { end_before_gap, packs, ..*progress }
             };
-            match writer.write_changes(packs.iter().copied().collect()).await {
-                Ok(()) => archive.complete_time_ms.store(time_ms, Relaxed),
+            if std::mem::replace(&mut last_refill_count, refill_count) != refill_count {
+                writer.list_archived_packs().await;
+            }
+            let named_packs = packs.iter().copied().collect();
+            match writer.write_changes(named_packs, end_before_gap.unwrap_or(end)).await {
+                Ok(()) => archive.complete_time_ms.store(end.time_ms, Relaxed),
                 Err(error) => {
                     tracing::warn!(shard = %shard.id, %error, "cannot archive a pack");
                     // One that is no longer in use has left the main bucket, and the next base does without it.
                     let used_packs = packs.into_iter().filter(|(id, _)| shard.packs.contains(*id));
-                    archive.chunk_progress.lock().1.extend(used_packs);
+                    archive.chunk_progress.lock().packs.extend(used_packs);
                 }
             }
         }
@@ -55,6 +61,7 @@ impl BaseWriter<'_> {
     async fn write_changes(
         &mut self,
         named_packs: BTreeMap<PackId, u64>,
+        chunk_end: ChunkEnd,
     ) -> Result<(), ObjectError> {
         let (Archiver { context, store, base_permits, .. }, shard) = (self.archiver, self.shard);
         if named_packs.is_empty() && !self.is_base_due() {
@@ -109,15 +116,24 @@ impl BaseWriter<'_> {
         store
             .put(
                 &key.format_key(shard.id),
-                ArchiveBase { manifest, unused_packs, deletions }.encode(),
+                ArchiveBase { manifest, unused_packs, deletions, chunk_end }.encode(),
             )
             .await;
-        self.last_key = Some(key);
+        (self.last_key, self.needs_base) = (Some(key), false);
         Ok(())
     }
 
+    /// It also finds what an earlier owner has left. This owner knows nothing of the packs of a later one.
+    async fn list_archived_packs(&mut self) {
+        let _permit = self.archiver.base_permits.acquire().await;
+        let packs = list_packs(&self.archiver.store, self.shard.id).await.into_keys();
+        self.archived_packs = packs.filter(|id| id.epoch <= self.shard.epoch).collect();
+        self.needs_base = true;
+    }
+
     fn is_base_due(&self) -> bool {
-        self.last_key.is_none_or(|key| key.version != self.shard.get_manifest().version)
+        self.needs_base
+            || self.last_key.is_none_or(|key| key.version != self.shard.get_manifest().version)
             || self.archived_packs.iter().any(|id| !self.shard.packs.contains(*id))
     }
 

@@ -1,6 +1,6 @@
 //! Writes a shard's records to the archive.
 
-use flotilla_format::archive::{ArchiveChunk, ChunkKey};
+use flotilla_format::archive::{ArchiveChunk, ChunkEnd, ChunkKey};
 use flotilla_format::{Change, LayerRef, LogEntry, Manifest, Record, Sequence, StoredFormat};
 use flotilla_log::{get_max_record_bytes, read_record_bytes};
 use flotilla_pages::PageError;
@@ -88,6 +88,11 @@ impl Archiver {
             timer.await;
             timer = runtime.sleep(self.period);
             let time_ms = self.context.get_unix_time_ms().saturating_sub(1);
+            // After the time, so that a time after a loss implies its refill.
+            let refill_count = self.refills.lock().count;
+            if refill_count != archive.chunk_progress.lock().refill_count {
+                sequence = sequence.min(shard.get_manifest().checkpoint);
+            }
             let Ok((last_sequence, last_lsn)) = shard
                 .lock_if_serving()
                 .map(|state| (state.contents.sequence, state.positions.last_lsn))
@@ -104,7 +109,11 @@ impl Archiver {
                     continue;
                 }
             }
-            archive.chunk_progress.lock().0 = time_ms;
+            {
+                let mut progress = archive.chunk_progress.lock();
+                progress.end = ChunkEnd { sequence: last_sequence, time_ms };
+                progress.refill_count = refill_count;
+            }
             signal.notify_one();
         }
     }
@@ -122,7 +131,7 @@ impl Archiver {
         let last_sequence =
             entries.last().map_or(last_sequence, |entry| entry.sequence.max(last_sequence));
         if entries.len() as u64 != last_sequence - *sequence {
-            entries = self.read_unbuffered_entries(shard, sequence, last_sequence).await?;
+            entries = self.read_unbuffered_entries(shard, archive, sequence, last_sequence).await?;
         }
         self.write_entries(shard, archive, entries, sequence, last_sequence).await
     }
@@ -168,7 +177,7 @@ impl Archiver {
                 .put(&key, ArchiveChunk(records).encode())
                 .await;
             metrics::counter!("flotilla_archive_bytes_total").increment(size as u64);
-            archive.chunk_progress.lock().1.extend(packs);
+            archive.chunk_progress.lock().packs.extend(packs);
             *sequence = last;
         }
         Ok(())
@@ -179,6 +188,7 @@ impl Archiver {
     async fn read_unbuffered_entries(
         &self,
         shard: &Shard,
+        archive: &ShardArchive,
         sequence: &mut Sequence,
         last_sequence: Sequence,
     ) -> Result<Vec<LogEntry>, ObjectError> {
@@ -187,6 +197,8 @@ impl Archiver {
             tracing::info!(shard = %shard.id, "the archive's history has a gap up to the next base");
             metrics::counter!("flotilla_archive_gaps_total").increment(1);
             *sequence = manifest.checkpoint;
+            let progress = &mut *archive.chunk_progress.lock();
+            progress.end_before_gap.get_or_insert(progress.end);
         }
         let own_log = self.context.log.locate_records(shard.id, last_sequence);
         let (mut entries, mut known_sequence) = (Vec::new(), *sequence);

@@ -1,29 +1,18 @@
 //! Folds an archived base and its later records into a manifest that needs no log.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use flotilla_budget::{Kind, WriteBudget};
-use flotilla_format::archive::{ArchiveBase, ArchiveChunk, BaseKey, ChunkKey};
+use flotilla_format::archive::ChunkKey;
 use flotilla_format::{
-    Catalog, Change, DatabaseEntry, DatabaseName, DatabaseSettings, DeletionEvent, Epoch, Lineage,
-    Manifest, PackId, Record, Sequence, ShardId,
+    Catalog, DatabaseEntry, DatabaseName, DeletionEvent, Epoch, Manifest, PackId, Sequence, ShardId,
 };
-use flotilla_pages::{PackSet, PackWriter, PageError, PageStore};
+use flotilla_pages::{PackWriter, PageError};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::Store;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 
-use super::chunks::get_named_layers;
-use super::{RecoveryError, list_bases, list_chunks, list_packs};
-use crate::contents::ShardContents;
-
-const MAX_CONCURRENT_CHUNKS: usize = 8;
-/// A chunk whose records are all this much later than a time is followed by none with an earlier record.
-const MAX_LOGGING_DELAY_MS: u64 = 2000;
-
-/// The state of a new shard, which is not stored. A first snapshot can precede the first base.
-const EMPTY_BASE: BaseKey = BaseKey { version: 0, checkpoint: Sequence::ZERO, time_ms: 0 };
+use super::replay::{EMPTY_BASE, Replay, ShardSource};
+use super::{Recovery, RecoveryError, list_bases, list_chunks, list_packs};
 
 pub struct RecoveredShard {
     pub manifest: Manifest,
@@ -33,206 +22,145 @@ pub struct RecoveredShard {
     pub has_gap: bool,
 }
 
-struct Replay {
-    base: Manifest,
-    packs: PackSet,
-    contents: ShardContents,
-    /// The databases that take no further commit: one is after the time, or names a pack that the archive lacks.
-    frozen_names: BTreeSet<DatabaseName>,
-    /// The last that a record has given each lineage.
-    settings: BTreeMap<Lineage, DatabaseSettings>,
-    last_sequence: Sequence,
-    has_passed_time: bool,
-    has_missing_pack: bool,
-}
-
-struct ShardSource<'a> {
-    archive: &'a Store,
-    page_store: &'a Arc<PageStore>,
-    shard: ShardId,
-    chunks: Vec<ChunkKey>,
-    packs: BTreeMap<PackId, u64>,
-}
-
-struct ShardReplay<'a> {
-    source: ShardSource<'a>,
-    replay: Replay,
-    /// Those with a later checkpoint than the base of `replay`.
-    later_bases: Vec<BaseKey>,
-    last_base: BaseKey,
-    has_gap: bool,
-}
-
-/// Replays the records of `shard` up to the Unix time `time_ms`, or all of them.
-async fn replay_shard<'a>(
-    archive: &'a Store,
-    page_store: &'a Arc<PageStore>,
-    shard: ShardId,
-    time_ms: Option<u64>,
-) -> Result<ShardReplay<'a>, RecoveryError> {
-    // In this order, since the packs of a base precede it.
-    let bases = list_bases(archive, shard).await;
-    let (first_base, last_base) =
-        bases.first().zip(bases.last()).ok_or(RecoveryError::NoBase(shard))?;
-    let base = *bases
-        .iter()
-        .rfind(|base| time_ms.is_none_or(|time_ms| base.time_ms <= time_ms))
-        .unwrap_or(&EMPTY_BASE);
-    let (chunks, packs) =
-        futures::join!(list_chunks(archive, shard, base.checkpoint), list_packs(archive, shard));
-    if base == EMPTY_BASE
-        && ChunkKey::find_contiguous_end(&chunks, Sequence::ZERO) < first_base.checkpoint
-    {
-        return Err(RecoveryError::TooEarly { start_time_ms: first_base.time_ms });
-    }
-    let source = ShardSource { archive, page_store, shard, chunks, packs };
-    let replay = source.replay_base(base, time_ms).await?;
-    let end_sequence =
-        source.chunks.iter().map(|chunk| chunk.last).fold(last_base.checkpoint, Ord::max);
-    let has_gap = base != *last_base && replay.has_missing_pack
-        || !replay.has_passed_time && replay.last_sequence < end_sequence;
-    let last_base = *last_base;
-    let later_bases = bases.into_iter().filter(|key| key.checkpoint > base.checkpoint).collect();
-    Ok(ShardReplay { source, replay, later_bases, last_base, has_gap })
-}
-
-/// Returns `RecoveredShard::has_gap` without writing anything.
-pub(super) async fn detect_gap(
-    archive: &Store,
-    page_store: &Arc<PageStore>,
-    shard: ShardId,
-    time_ms: Option<u64>,
-) -> Result<bool, RecoveryError> {
-    Ok(replay_shard(archive, page_store, shard, time_ms).await?.has_gap)
-}
-
-/// Returns the state of `shard` at the Unix time `time_ms`, or its latest one, and writes the pages of its records to
-/// `output`. `page_store` reads `archive`. Call it on `Pool::Background`.
-pub(super) async fn fold_shard(
-    archive: &Store,
-    page_store: &Arc<PageStore>,
-    output: &Store,
-    shard: ShardId,
-    time_ms: Option<u64>,
-) -> Result<RecoveredShard, RecoveryError> {
-    let ShardReplay { source, mut replay, later_bases, last_base, has_gap } =
-        replay_shard(archive, page_store, shard, time_ms).await?;
-    if time_ms.is_some() && !is_mutated(Mutation::RecoverRevokedTokens) {
-        let last_replay = source.replay_base(last_base, None).await?;
-        replay.apply_revocations(last_replay, &source, &later_bases).await?;
-    }
-    let manifest = replay.write_manifest(output).await;
-    let archived_packs = manifest.pack_sizes.iter().filter(|(id, _)| id.epoch < manifest.epoch);
-    let archived_packs = archived_packs.map(|(id, size)| (*id, u64::from(*size))).collect();
-    Ok(RecoveredShard { manifest, archived_packs, has_gap })
-}
-
-impl ShardSource<'_> {
-    async fn replay_base(&self, key: BaseKey, time_ms: Option<u64>) -> Result<Replay, PageError> {
-        let base = match key {
-            EMPTY_BASE => Manifest::default(),
-            _ => {
-                self.archive
-                    .read_value::<ArchiveBase>(&key.format_key(self.shard))
-                    .await?
-                    .value
-                    .manifest
-            }
-        };
-        let packs = PackSet::new(self.shard, self.page_store.clone());
-        self.packs.iter().for_each(|(id, size)| packs.register_pack(*id, *size as u32));
-        let contents = ShardContents::load_snapshot(&packs, &WriteBudget::new(u64::MAX), &base);
-        let (frozen_names, settings, has_passed_time, has_missing_pack) = Default::default();
-        let mut replay = Replay {
-            last_sequence: base.checkpoint,
-            base,
-            packs,
-            contents,
-            frozen_names,
-            settings,
-            has_passed_time,
-            has_missing_pack,
-        };
-        let reads = stream::iter(ChunkKey::select_contiguous(&self.chunks, key.checkpoint)).map(
-            |chunk| async move {
-                (
-                    chunk.last,
-                    self.archive.read_value::<ArchiveChunk>(&chunk.format_key(self.shard)).await,
-                )
-            },
-        );
-        let mut reads = reads.buffered(MAX_CONCURRENT_CHUNKS);
-        while let Some((last_sequence, chunk)) = reads.next().await {
-            let is_new = |sequence: Sequence| {
-                sequence > replay.last_sequence && replay.base.lost.skip_from(sequence) == sequence
-            };
-            let records = chunk?.value.0.into_iter().filter(|(sequence, _)| is_new(*sequence));
-            let records: Vec<_> =
-                records.map(|(_, bytes)| Record::decode(&bytes)).collect::<Result<_, _>>()?;
-            let is_later = |record: &Record| {
-                time_ms.is_some_and(|time_ms| record.unix_time_ms > time_ms + MAX_LOGGING_DELAY_MS)
-            };
-            if !records.is_empty() && records.iter().all(is_later) {
-                replay.has_passed_time = true;
-                break;
-            }
-            let names = records.iter().map(|record| record.name.clone()).collect();
-            replay.contents.load_databases(&replay.packs, Some(names)).await?;
-            for record in records {
-                let has_packs = get_named_layers(&record.change)
-                    .iter()
-                    .all(|layer| self.packs.contains_key(&layer.pack));
-                replay.apply_record(record, time_ms, has_packs)?;
-                tokio::task::coop::consume_budget().await;
-            }
-            replay.last_sequence = last_sequence;
+impl Recovery {
+    /// Writes the shard's new packs to `output`, but neither its manifest nor the packs of the archive.
+    pub async fn fold_shard(
+        &self,
+        shard: ShardId,
+        output: &Store,
+    ) -> Result<RecoveredShard, RecoveryError> {
+        let (source, mut replay, has_gap) = self.replay_shard(shard).await?;
+        if self.time_ms.is_some() && !is_mutated(Mutation::RecoverRevokedTokens) {
+            let last_base = *source.bases.last().expect("`replay_shard` requires a base");
+            let last_replay = source.replay_base(last_base, None, &BTreeMap::new()).await?;
+            replay.apply_revocations(last_replay, &source).await?;
         }
-        Ok(replay)
+        let manifest = replay.write_manifest(output).await;
+        let archived_packs = manifest.pack_sizes.iter().filter(|(id, _)| id.epoch < manifest.epoch);
+        let archived_packs = archived_packs.map(|(id, size)| (*id, u64::from(*size))).collect();
+        Ok(RecoveredShard { manifest, archived_packs, has_gap })
+    }
+
+    /// Also returns `RecoveredShard::has_gap`. It writes nothing.
+    pub(super) async fn replay_shard(
+        &self,
+        shard: ShardId,
+    ) -> Result<(ShardSource<'_>, Replay, bool), RecoveryError> {
+        let Self { archive, page_store, time_ms, .. } = self;
+        // In this order, since the packs of a base precede it.
+        let bases = list_bases(archive, shard).await;
+        let (&first_base, &last_base) =
+            bases.first().zip(bases.last()).ok_or(RecoveryError::NoBase(shard))?;
+        let base = *bases
+            .iter()
+            .rfind(|base| time_ms.is_none_or(|time_ms| base.time_ms <= time_ms))
+            .unwrap_or(&EMPTY_BASE);
+        let (chunks, packs) = futures::join!(
+            list_chunks(archive, shard, base.checkpoint),
+            list_packs(archive, shard)
+        );
+        if base == EMPTY_BASE
+            && ChunkKey::find_contiguous_end(&chunks, Sequence::ZERO) < first_base.checkpoint
+        {
+            return Err(RecoveryError::TooEarly { start_time_ms: first_base.time_ms });
+        }
+        let source = ShardSource { archive, page_store, shard, bases, chunks, packs };
+        let mut replay = source.replay_base(base, *time_ms, &BTreeMap::new()).await?;
+        let end_sequence =
+            source.chunks.iter().map(|chunk| chunk.last).fold(last_base.checkpoint, Ord::max);
+        let mut has_gap = base != last_base && replay.has_missing_pack
+            || replay.last_sequence < end_sequence
+                && !replay.is_complete_at(&source, *time_ms).await?;
+        if let (None, Some(complete_time_ms)) = (time_ms, self.complete_time_ms) {
+            has_gap |= replay.omit_late_deletions(&source, complete_time_ms).await?;
+        }
+        Ok((source, replay, has_gap))
     }
 }
 
 impl Replay {
-    fn apply_record(
-        &mut self,
-        record: Record,
+    /// Returns whether the records that it lacks are known to follow the Unix time `time_ms`.
+    async fn is_complete_at(
+        &self,
+        source: &ShardSource<'_>,
         time_ms: Option<u64>,
-        has_packs: bool,
-    ) -> Result<(), PageError> {
-        let is_late = time_ms.is_some_and(|time_ms| record.unix_time_ms > time_ms);
-        self.has_passed_time |= is_late;
-        self.has_missing_pack |= !is_late && !has_packs;
-        if let Change::Configure { settings } | Change::Undelete { settings, .. } = record.change {
-            self.settings.insert(record.database_id.get_lineage(), settings);
-        }
-        let is_applicable = !is_late && has_packs && self.contents.find_conflict(&record).is_none();
-        match record.change {
-            Change::Unchanged => return Ok(()),
-            Change::Configure { .. } | Change::Delete if is_applicable => {}
-            Change::Configure { .. } => return Ok(()),
-            Change::Create { .. } if is_applicable => drop(self.frozen_names.remove(&record.name)),
-            _ if is_applicable && !self.frozen_names.contains(&record.name) => {}
-            _ => {
-                self.frozen_names.insert(record.name);
-                return Ok(());
-            }
-        }
-        let record = Record { receipt: None, ..record };
-        let mut charge = self
-            .contents
-            .account
-            .force_charge(Kind::Inherited, self.contents.compute_replay_bytes(&record));
-        Ok(self.contents.apply_record(&self.packs, record, 0, Some(&mut charge))?)
+    ) -> Result<bool, PageError> {
+        let next_base = source.bases.iter().find(|key| key.checkpoint > self.last_sequence);
+        let Some((next_base, time_ms)) = next_base.zip(time_ms).filter(|_| !self.has_passed_time)
+        else {
+            return Ok(self.has_passed_time);
+        };
+        let end = source.read_base(*next_base).await?.chunk_end;
+        Ok(end.sequence <= self.last_sequence && time_ms <= end.time_ms)
     }
 
-    /// Gives each database the revocations that it has in `latest`, or had at its last deletion, which one of
-    /// `later_bases` records. One that is in neither loses all its tokens.
+    /// Adds the databases that were deleted after `complete_time_ms` and whose names are free, since another shard may
+    /// lack the fork that preceded such a deletion. Returns whether a gap leaves one at an earlier state.
+    async fn omit_late_deletions(
+        &mut self,
+        source: &ShardSource<'_>,
+        complete_time_ms: u64,
+    ) -> Result<bool, PageError> {
+        let late_bases = source.bases.iter().filter(|key| key.time_ms > complete_time_ms);
+        let reads = source.read_bases(late_bases.copied().collect());
+        let mut events = reads.map_ok(|base| base.deletions).try_concat().await?;
+        events.extend(self.contents.deletions.iter().cloned());
+        events.retain(|event| event.unix_time_ms > complete_time_ms && !event.is_reversal);
+        events.sort_by_key(|event| event.sequence);
+        let last_events: BTreeMap<_, _> =
+            events.into_iter().map(|event| (event.name.clone(), event)).collect();
+        let names = last_events.keys().cloned().collect();
+        self.contents.load_databases(&self.packs, Some(names)).await?;
+        let mut events_by_base = BTreeMap::<_, Vec<_>>::new();
+        for event in last_events.into_values() {
+            if !self.contents.databases.contains_key(&event.name) {
+                let base_index =
+                    source.bases.iter().rposition(|key| key.checkpoint < event.sequence);
+                events_by_base.entry(base_index).or_default().push(event);
+            }
+        }
+        let mut has_gap = false;
+        for (base_index, events) in events_by_base {
+            let base = base_index.map_or(EMPTY_BASE, |index| source.bases[index]);
+            let ends: BTreeMap<DatabaseName, _> =
+                events.iter().map(|event| (event.name.clone(), event.sequence)).collect();
+            let mut chunks = list_chunks(source.archive, source.shard, base.checkpoint).await;
+            chunks.retain(|chunk| ends.values().any(|end| chunk.previous < *end));
+            let mut earlier =
+                ShardSource { chunks, ..source.clone() }.replay_base(base, None, &ends).await?;
+            earlier
+                .contents
+                .load_databases(&earlier.packs, Some(ends.into_keys().collect()))
+                .await?;
+            for DeletionEvent { name, metadata, transaction_id, sequence, .. } in events {
+                let database = earlier.contents.databases.remove(&name);
+                let Some(mut database) =
+                    database.filter(|database| database.metadata.id == metadata.id)
+                else {
+                    continue;
+                };
+                // The packs of an expired base are deleted before it.
+                let mut layers = database.stored.layers.iter();
+                if !layers.all(|layer| source.packs.contains_key(&layer.reference.pack)) {
+                    continue;
+                }
+                has_gap |= earlier.last_sequence < sequence - 1
+                    && database.get_logged_version().transaction_id < transaction_id;
+                database.metadata.settings = metadata.settings;
+                self.contents.catalog.deleted.remove(&name);
+                self.contents.databases.insert(name, database);
+            }
+        }
+        Ok(has_gap)
+    }
+
+    /// Gives each database the revocations that it has in `latest`, or had at its last deletion, which a later
+    /// base records. One that is in neither loses all its tokens.
     async fn apply_revocations(
         &mut self,
         mut latest: Self,
         source: &ShardSource<'_>,
-        later_bases: &[BaseKey],
     ) -> Result<(), PageError> {
-        let ShardSource { archive, shard, .. } = *source;
         self.contents.load_databases(&self.packs, None).await?;
         latest.contents.load_databases(&latest.packs, None).await?;
         let deleted = latest.contents.deletions.iter().map(|event| event.metadata);
@@ -245,18 +173,13 @@ impl Replay {
             self.contents.databases.values().map(|database| database.metadata.id.get_lineage());
         let mut missing: BTreeSet<_> =
             lineages.filter(|lineage| !settings.contains_key(lineage)).collect();
-        let reads =
-            stream::iter(Vec::from_iter(later_bases.iter().rev().copied())).map(|key| async move {
-                archive.read_value::<ArchiveBase>(&key.format_key(shard)).await
-            });
-        let mut reads = reads.buffered(MAX_CONCURRENT_CHUNKS);
+        let later_bases = source.bases.iter().filter(|key| key.checkpoint > self.base.checkpoint);
+        let mut reads = source.read_bases(later_bases.rev().copied().collect());
         while !missing.is_empty()
             && let Some(base) = reads.next().await
         {
             // If the last event is a reversal, the deletion after it is unknown.
-            for DeletionEvent { metadata, is_reversal, .. } in
-                base?.value.deletions.into_iter().rev()
-            {
+            for DeletionEvent { metadata, is_reversal, .. } in base?.deletions.into_iter().rev() {
                 if missing.remove(&metadata.id.get_lineage()) && !is_reversal {
                     settings.insert(metadata.id.get_lineage(), metadata.settings);
                 }
@@ -271,7 +194,7 @@ impl Replay {
                 }
                 None => database
                     .settings
-                    .revoke_tokens(archive.get_runtime().get_unix_time().as_millis() as u64 + 1000),
+                    .revoke_tokens(source.archive.get_runtime().get_unix_time().as_millis() as u64),
             }
         }
         Ok(())

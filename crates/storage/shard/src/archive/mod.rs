@@ -5,16 +5,18 @@ mod bases;
 mod chunks;
 mod expiry;
 mod folding;
+mod progress;
 mod recovery;
+mod replay;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use flotilla_format::archive::{
-    ArchiveProgress, BaseKey, ChunkKey, PROGRESS_PREFIX, TIMELINE_KEY, Timeline,
+    BaseKey, ChunkEnd, ChunkKey, PROGRESS_PREFIX, TIMELINE_KEY, Timeline,
 };
 use flotilla_format::keys::{CLUSTER_KEY, format_pack_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{ClusterRecord, Epoch, PackId, Sequence, ShardId, StoredFormat};
@@ -26,7 +28,7 @@ use tokio::sync::{Notify, Semaphore};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::folding::RecoveredShard;
-use self::folding::fold_shard;
+use self::progress::Refills;
 pub use self::recovery::{Recovery, RecoveryError, RecoveryReport};
 use crate::{OwnedShards, Shard, ShardContext};
 
@@ -72,8 +74,7 @@ pub struct Archiver {
     shards: Arc<OwnedShards>,
     period: Duration,
     archives: Mutex<BTreeMap<(ShardId, Epoch), Arc<ShardArchive>>>,
-    /// Whether objects that it had stored are gone. Only a new incarnation copies them again.
-    is_emptied: AtomicBool,
+    refills: Mutex<Refills>,
     chunk_permits: Semaphore,
     base_permits: Semaphore,
     chunk_buffer: Semaphore,
@@ -83,10 +84,20 @@ pub struct Archiver {
 /// What the two tasks of one shard share. Its records do not wait for the copies of its packs.
 #[derive(Default)]
 struct ShardArchive {
-    /// A Unix time before which all records are in chunks, and the packs that those name and that wait for their copy.
-    chunk_progress: Mutex<(u64, Vec<(PackId, u64)>)>,
-    /// The same time once those packs and a base have followed, or 0.
+    chunk_progress: Mutex<ChunkProgress>,
+    /// The time of `ChunkProgress::end` once its packs and a base have followed, or 0.
     complete_time_ms: AtomicU64,
+}
+
+#[derive(Default)]
+struct ChunkProgress {
+    end: ChunkEnd,
+    /// `end` before the first gap that no base has followed.
+    end_before_gap: Option<ChunkEnd>,
+    /// Those that chunks name and that wait for their copy, with their sizes.
+    packs: Vec<(PackId, u64)>,
+    /// The `Refills::count` that the chunks up to `end` have seen.
+    refill_count: u64,
 }
 
 impl Archiver {
@@ -104,7 +115,7 @@ impl Archiver {
             shards,
             period: segment_period * PERIODS_PER_CHUNK,
             archives: Mutex::default(),
-            is_emptied: AtomicBool::new(false),
+            refills: Mutex::default(),
             chunk_permits: Semaphore::new(MAX_CONCURRENT_CHUNKS),
             base_permits: Semaphore::new(MAX_CONCURRENT_BASES),
             chunk_buffer: Semaphore::new(BUFFER_BYTES as usize),
@@ -123,27 +134,37 @@ impl Archiver {
         let (now_ms, shards) = (self.context.get_unix_time_ms(), self.shards.get_all());
         let archives = self.archives.lock();
         let get_shard_lag = |shard: &Arc<Shard>| {
-            let time_ms = archives
-                .get(&(shard.id, shard.epoch))
-                .filter(|_| !self.is_emptied.load(Relaxed))
-                .map_or(0, |archive| archive.complete_time_ms.load(Relaxed));
+            let archive = archives.get(&(shard.id, shard.epoch));
+            let time_ms = archive.map_or(0, |archive| self.get_complete_time_ms(archive));
             Duration::from_millis(now_ms.saturating_sub(time_ms))
                 .min(self.context.runtime.get_elapsed_time(shard.claim_time))
         };
         shards.iter().map(get_shard_lag).max().unwrap_or_default()
     }
 
-    async fn run_archive(self: Arc<Self>, progress_key: String) {
+    /// Returns 0 until the shard has been copied, also after a loss of objects.
+    fn get_complete_time_ms(&self, archive: &ShardArchive) -> u64 {
+        let time_ms = archive.complete_time_ms.load(Relaxed);
+        if time_ms > self.refills.lock().loss_time_ms { time_ms } else { 0 }
+    }
+
+    async fn wait_for_timeline(&self) {
         while let Err(error) = check_timeline(&self.context.store, &self.store).await {
             tracing::error!(%error, "cannot use the archive");
             self.context.runtime.sleep(self.context.config.snapshot_period).await;
         }
-        join3(
-            self.start_shard_tasks(),
-            self.write_progress(&progress_key),
-            self.copy_cluster_object(),
-        )
-        .await;
+    }
+
+    async fn run_archive(self: Arc<Self>, progress_key: String) {
+        self.wait_for_timeline().await;
+        let copy_periodically = async {
+            loop {
+                self.copy_cluster_object().await;
+                self.context.runtime.sleep(self.period * CHUNKS_PER_CLUSTER_COPY).await;
+            }
+        };
+        join3(self.start_shard_tasks(), self.write_progress(&progress_key), copy_periodically)
+            .await;
     }
 
     async fn start_shard_tasks(self: &Arc<Self>) {
@@ -205,7 +226,7 @@ impl Archiver {
             .open_all_packs()
             .into_iter()
             .filter(|(id, _)| id.epoch < shard.epoch && !manifest.has_pack(*id));
-        archive.chunk_progress.lock().1.extend(
+        archive.chunk_progress.lock().packs.extend(
             inherited_packs.map(|(id, _pack)| (id, u64::from(shard.packs.get_pack_size(id)))),
         );
         drop(manifest);
@@ -219,42 +240,14 @@ impl Archiver {
         .await;
     }
 
-    /// A report keeps the shards that the node has had, whose next owners may not have reported yet.
-    async fn write_progress(&self, key: &str) {
-        let stored = self.store.read_value::<ArchiveProgress>(key).await;
-        let mut times =
-            BTreeMap::from_iter(stored.map(|stored| stored.value.0).unwrap_or_default());
-        loop {
-            for ((shard, _), archive) in self.archives.lock().iter() {
-                let time_ms = times.entry(*shard).or_default();
-                *time_ms = archive.complete_time_ms.load(Relaxed).max(*time_ms);
-            }
-            let progress = ArchiveProgress(times.clone().into_iter().collect());
-            self.store.put_if(key, progress.encode(), PutCondition::None).await;
-            self.context.runtime.sleep(self.period / 2).await;
-            // Another node may have written the timeline again, and the PUT above may have followed the loss.
-            let objects = join(self.store.get(key, None), self.store.get(TIMELINE_KEY, None)).await;
-            if objects.0.is_none() || objects.1.is_none() {
-                self.is_emptied.store(true, Relaxed);
-                return tracing::error!(
-                    "the archive was emptied: restart each node to fill it again"
-                );
-            }
-        }
-    }
-
     async fn copy_cluster_object(&self) {
-        loop {
-            let (object, copy) =
-                join(self.context.store.get(CLUSTER_KEY, None), self.store.get(CLUSTER_KEY, None))
-                    .await;
-            let bytes = object
-                .map(|object| object.bytes)
-                .filter(|bytes| ClusterRecord::decode(bytes).is_ok());
-            if let Some(bytes) = bytes.filter(|bytes| copy.is_none_or(|copy| copy.bytes != bytes)) {
-                self.store.put_if(CLUSTER_KEY, bytes, PutCondition::None).await;
-            }
-            self.context.runtime.sleep(self.period * CHUNKS_PER_CLUSTER_COPY).await;
+        let (object, copy) =
+            join(self.context.store.get(CLUSTER_KEY, None), self.store.get(CLUSTER_KEY, None))
+                .await;
+        let bytes =
+            object.map(|object| object.bytes).filter(|bytes| ClusterRecord::decode(bytes).is_ok());
+        if let Some(bytes) = bytes.filter(|bytes| copy.is_none_or(|copy| copy.bytes != bytes)) {
+            self.store.put_if(CLUSTER_KEY, bytes, PutCondition::None).await;
         }
     }
 }

@@ -15,8 +15,7 @@ use flotilla_store::{ObjectError, PutCondition, Store, TrafficClass, decode_obje
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use super::folding::detect_gap;
-use super::{RecoveredShard, copy_pack, fold_shard, list_packs};
+use super::{RecoveredShard, copy_pack, list_packs};
 
 const MAX_CONCURRENT_SHARDS: usize = 32;
 /// Each has up to about 12 MiB.
@@ -58,9 +57,9 @@ pub struct Recovery {
     /// The archive has every change that was acknowledged before this Unix time. `None` until each shard has reported.
     pub complete_time_ms: Option<u64>,
     timeline: Timeline,
-    time_ms: Option<u64>,
-    archive: Store,
-    page_store: Arc<PageStore>,
+    pub(super) time_ms: Option<u64>,
+    pub(super) archive: Store,
+    pub(super) page_store: Arc<PageStore>,
     pack_permits: Semaphore,
 }
 
@@ -106,15 +105,6 @@ impl Recovery {
         }))
     }
 
-    /// Writes the shard's new packs to `output`, but neither its manifest nor the packs of the archive.
-    pub async fn fold_shard(
-        &self,
-        shard: ShardId,
-        output: &Store,
-    ) -> Result<RecoveredShard, RecoveryError> {
-        fold_shard(&self.archive, &self.page_store, output, shard, self.time_ms).await
-    }
-
     /// Makes `target` a cluster, or continues an attempt at that. It calls `record_progress` with a number of further
     /// shards and bytes. No node starts on `target` before the last write.
     pub async fn recover_cluster(
@@ -134,7 +124,7 @@ impl Recovery {
                 (self.clone(), target.clone(), record_progress.clone());
             let task = async move {
                 let has_gap = match is_recovered {
-                    true => recovery.detect_gap(shard).await?,
+                    true => recovery.replay_shard(shard).await.map(|(.., has_gap)| has_gap)?,
                     false => {
                         recovery.recover_shard(shard, &target, record_progress.clone()).await?
                     }
@@ -169,11 +159,6 @@ impl Recovery {
         ((marker.timeline, marker.time_ms) == (timeline, time_ms))
             .then_some(marker)
             .ok_or(RecoveryError::OtherRecovery)
-    }
-
-    /// Returns whether a shard that an earlier attempt recovered has a gap.
-    async fn detect_gap(&self, shard: ShardId) -> Result<bool, RecoveryError> {
-        detect_gap(&self.archive, &self.page_store, shard, self.time_ms).await
     }
 
     /// Returns whether the shard has a gap.

@@ -28,7 +28,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 /// Later than any write of a killed process lands.
 const SETTLING_TIME: Duration = Duration::from_secs(40);
 
-type Databases = BTreeMap<String, (DatabaseSettings, Bytes)>;
+pub(super) type Databases = BTreeMap<String, (DatabaseSettings, Bytes)>;
 
 fn connect_bucket(cluster: &Cluster, tool_store: &Store, bucket: usize) -> Store {
     let process = ProcessId::create("recovery".to_owned());
@@ -38,7 +38,7 @@ fn connect_bucket(cluster: &Cluster, tool_store: &Store, bucket: usize) -> Store
     )
 }
 
-async fn read_complete_time(cluster: &Rc<Cluster>) -> Option<Timestamp> {
+pub(super) async fn read_complete_time(cluster: &Rc<Cluster>) -> Option<Timestamp> {
     let tool_cluster = cluster.clone();
     let read = async move |store: Store| {
         Recovery::open(connect_bucket(&tool_cluster, &store, ARCHIVE_BUCKET), None).await
@@ -46,7 +46,18 @@ async fn read_complete_time(cluster: &Rc<Cluster>) -> Option<Timestamp> {
     cluster.run_store_tool(read).await.ok()?.complete_time_ms.map(Timestamp)
 }
 
-async fn wait_until_archived(cluster: &Rc<Cluster>) -> Result<(), String> {
+/// Requires that the complete time is not before `earlier_time`, which it has been.
+pub(super) async fn require_complete_time(
+    cluster: &Rc<Cluster>,
+    earlier_time: Option<Timestamp>,
+) -> Result<(), String> {
+    let time = read_complete_time(cluster).await;
+    (time >= earlier_time).then_some(()).ok_or_else(|| {
+        format!("the archive is complete until {time:?}, and was until {earlier_time:?}")
+    })
+}
+
+pub(super) async fn wait_until_archived(cluster: &Rc<Cluster>) -> Result<(), String> {
     let (time, deadline) = (
         Timestamp(get_true_unix_time().as_millis() as u64),
         executor::get_time() + CATCH_UP_TIMEOUT,
@@ -63,7 +74,7 @@ async fn wait_until_archived(cluster: &Rc<Cluster>) -> Result<(), String> {
 }
 
 /// Recovers to `bucket`, or to the main bucket, after some interrupted attempts, and reads the result.
-async fn recover_cluster(
+pub(super) async fn recover_cluster(
     cluster: &Rc<Cluster>,
     bucket: Option<usize>,
     time: Option<Timestamp>,
@@ -98,7 +109,7 @@ async fn recover_cluster(
     cluster.run_store_tool(recover).await
 }
 
-async fn destroy_main_bucket(cluster: &Cluster) {
+pub(super) async fn destroy_main_bucket(cluster: &Cluster) {
     for machine in &cluster.machines {
         machine.kill();
         machine.disk.erase();
@@ -173,12 +184,14 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
         }
     }
     let end_time = Timestamp(get_true_unix_time().as_millis() as u64);
+    let earlier_time = read_complete_time(cluster).await;
     destroy_main_bucket(cluster).await;
+    require_complete_time(cluster, earlier_time).await?;
     check_recovery(cluster, &timelines, end_time).await
 }
 
 /// Requires a recovery to the main bucket with every change before `start_time`.
-async fn check_recovery(
+pub(super) async fn check_recovery(
     cluster: &Rc<Cluster>,
     timelines: &[Timeline<'_>],
     start_time: Timestamp,
@@ -247,10 +260,7 @@ pub async fn run_bucket_loss() -> Result<(), Failure> {
     machine.start();
     for _ in 0..random::generate_integer(0..20) {
         run_load(Duration::from_secs(1)).await?;
-        let time = read_complete_time(cluster).await;
-        require(time >= earlier_time, || {
-            format!("the archive is complete until {time:?}, and was until {earlier_time:?}")
-        })?;
+        require_complete_time(cluster, earlier_time).await?;
     }
     let start_time = Timestamp((get_true_unix_time() - MAX_LOSS).as_millis() as u64);
     destroy_main_bucket(cluster).await;

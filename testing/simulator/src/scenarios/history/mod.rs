@@ -1,6 +1,7 @@
 //! Earlier states of databases, and the space that they take.
 
 pub mod archive;
+pub mod archive_rules;
 mod client;
 mod timeline;
 

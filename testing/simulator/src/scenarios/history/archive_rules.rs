@@ -1,0 +1,102 @@
+//! Directed faults of the archive's store.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use flotilla_node::Timestamp;
+
+use super::archive::{
+    check_recovery, destroy_main_bucket, read_complete_time, recover_cluster,
+    require_complete_time, wait_until_archived,
+};
+use super::{MINUTE, create_timelines, update_rows};
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{
+    ARCHIVE_BUCKET, Effect, Interception, Method, Phase, format_bucket_key, get_true_unix_time,
+};
+use crate::executor::{random, sleep};
+use crate::failure::{Failure, require};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn start_cluster(machine_count: usize, shard_count: u32) -> Result<Rc<Cluster>, Failure> {
+    let mut config =
+        ClusterConfig { has_archive: true, ..ClusterConfig::new(machine_count, shard_count, 1) };
+    config.node.history_retention = 24 * 60 * MINUTE;
+    let cluster = Cluster::new(config);
+    cluster.start_machines(machine_count).await?;
+    Ok(cluster)
+}
+
+fn hold_uploads(cluster: &Cluster, prefix: &'static str) -> Interception {
+    cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+        request.bucket == Some(ARCHIVE_BUCKET) && request.is_request_for(Method::Put, prefix)
+    })
+}
+
+fn get_timestamp() -> Timestamp {
+    Timestamp(get_true_unix_time().as_millis() as u64)
+}
+
+/// An attempt at a progress report arrives after later reports, and after the death of its node.
+pub async fn run_late_progress_report() -> Result<(), Failure> {
+    let cluster = &start_cluster(1, 2).await?;
+    wait_until_archived(cluster).await?;
+    let mut is_first = true;
+    let late_report = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+        request.is_request_for(Method::Put, "progress/") && std::mem::take(&mut is_first)
+    });
+    late_report.wait_for_match().await;
+    sleep(MINUTE).await;
+    wait_until_archived(cluster).await?;
+    cluster.machines[0].kill();
+    let time = read_complete_time(cluster).await;
+    drop(late_report);
+    sleep(SECOND).await;
+    Ok(require_complete_time(cluster, time).await?)
+}
+
+/// A base has a record that no chunk has yet. That is no gap for a time before the record.
+pub async fn run_base_ahead_of_chunks() -> Result<(), Failure> {
+    let cluster = &start_cluster(1, 1).await?;
+    let timelines = create_timelines(cluster, 1).await?;
+    let write_row = async || timelines[0].write_rows("REPLACE INTO items VALUES (0, 0)").await;
+    wait_until_archived(cluster).await?;
+    let bases = hold_uploads(cluster, "bases/");
+    write_row().await?;
+    bases.wait_for_match().await;
+    let time = get_timestamp();
+    sleep(10 * SECOND).await;
+    let _chunks = hold_uploads(cluster, "records/");
+    write_row().await?;
+    sleep(2 * cluster.config.node.snapshot_period).await;
+    drop(bases);
+    sleep(10 * SECOND).await;
+    require_complete_time(cluster, Some(time)).await?;
+    let (report, databases) = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1), Some(time))
+        .await
+        .map_err(|error| error.to_string())?;
+    let file = databases.get(&timelines[0].client.name).map(|(_, file)| file);
+    timelines[0].check_recovered_file(file, time, time)?;
+    require(report.shards_with_gaps.is_empty(), || format!("the recovery at {time} has a gap"))
+}
+
+/// Each object of the archive is deleted, in a random order and over a random time, while some databases commit.
+pub async fn run_emptied_archive() -> Result<(), Failure> {
+    let cluster = &start_cluster(3, 8).await?;
+    let timelines = create_timelines(cluster, 4).await?;
+    update_rows(&timelines, MINUTE, SECOND).await?;
+    wait_until_archived(cluster).await?;
+    let mut objects = cluster.store.list_objects(&format_bucket_key(Some(ARCHIVE_BUCKET), ""));
+    random::shuffle_items(&mut objects);
+    let duration = random::generate_log_uniform_duration(16..131_072);
+    for object in &objects {
+        cluster.store.replace_object(&object.key, None);
+        sleep(duration / objects.len() as u32).await;
+    }
+    update_rows(&timelines[2..], 3 * MINUTE, SECOND).await?;
+    wait_until_archived(cluster).await?;
+    let time = get_timestamp();
+    destroy_main_bucket(cluster).await;
+    check_recovery(cluster, &timelines, time).await.map_err(Failure::from_loss)
+}
