@@ -45,7 +45,7 @@ A *pair* is two clusters at the same time on a contended machine, which then swa
 |---|---|---|
 | Code on huge pages, by `MADV_COLLAPSE` | A quiet machine, three runs: 593 µs for a standard commit (587-633) against 630 (609-639). None at saturation | Yes. A copy into anonymous memory also works on older kernels, but is not shared and hides symbols from profilers |
 | Database names inline | By the code, about ten allocations of a request. Not timed alone | Yes |
-| `fetch_cursor` without a second store request | [22.9 to 14.3 ms](streaming-cursors.md) | Yes |
+| `fetch_cursor` without a second store request | [22.9 to 14.3 ms](streaming-cursors.md) | No: it weakened revocation |
 | The caller writes its frame to an idle peer connection (`25afe4f`) | Four pairs at the standard load: 1, 4, 9 and 12% **more** CPU, probably since the first reply of a batch no longer shares a write. An idle round trip stayed at 65-72 µs | No |
 | One codegen unit | 0-8%, for a build of 260 s | No |
 | No task for each peer request | Not built. One task would run all requests of a peer on one thread | |

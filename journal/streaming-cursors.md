@@ -29,4 +29,5 @@ Over WebSocket, with a read-only token and two fetches of 1,000 rows in flight, 
 In one run beside the stalled readers, three forwarded pipelines of 10 MB took 5 to 9 s, after large writes; a second run had at most 0.6 s. The guess is the bulk connection's wait behind snapshots.
 
 **WebSocket.** Each `fetch_cursor` with a database's token asked the owner with `Describe`, which waits for a store request. A small cursor took 22.9 ms and 295 µs, where `execute` took 11.6 ms and 151 µs.
-It now uses the rule of the later chunks, and took 14.3 ms and 170 µs beside 11.5 ms and 126 µs.
+With the rule of the later chunks it took 14.3 ms and 170 µs, but a replaced owner then accepted a revoked token for 200 ms, which 0.4.2 did not. So each such fetch waits for a store request again.
+The admin token cannot be revoked, and its fetches do not wait.

@@ -10,20 +10,30 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::socket::Socket;
 use crate::{
     build_stream_request, configure_cluster, configure_database, continue_stream, count_items,
-    send_statement, start_cluster,
+    create_token, send_statement, start_cluster,
 };
 
 /// Returns clients of the replaced owner of `app` and of a survivor.
 async fn replace_owner(cluster: &Cluster) -> (Client, Client) {
     let owner = cluster.find_owner("app", 0).await.unwrap();
-    let survivors = [1, 2].map(|offset| (owner.index + offset) % 3);
-    let cut = Fault::new(FaultEffect::Hold).with_caller(&owner.access_key_id);
+    cut_owner(cluster, owner.index).await;
+    (owner.client.clone(), wait_for_successor(cluster, owner.index).await)
+}
+
+async fn cut_owner(cluster: &Cluster, index: usize) {
+    let cut = Fault::new(FaultEffect::Hold).with_caller(&cluster.get_node(index).access_key_id);
     cluster.get_store().add_fault(cut).await.unwrap();
-    cluster.get_network().partition_node(owner.index, survivors);
-    assert_ne!(cluster.find_owner("app", survivors[0]).await.unwrap().index, owner.index);
-    (owner.client.clone(), cluster.get_client(survivors[0]))
+    cluster.get_network().partition_node(index, [1, 2].map(|offset| (index + offset) % 3));
+}
+
+/// Returns a client of a survivor.
+async fn wait_for_successor(cluster: &Cluster, owner_index: usize) -> Client {
+    let survivor_index = (owner_index + 1) % 3;
+    assert_ne!(cluster.find_owner("app", survivor_index).await.unwrap().index, owner_index);
+    cluster.get_client(survivor_index)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -72,6 +82,38 @@ async fn replaced_owner_does_not_enforce_a_removed_rate_limit() {
     let old_owner = old_owner.with_timeout(Duration::from_secs(2));
     let body = build_stream_request(&Value::Null, "SELECT 1");
     check_no_answer(join_all((0..8).map(|_| old_owner.send_pipeline("app", &body))).await);
+}
+
+/// Opens a cursor on stream 1, and returns the request that fetches its next entry.
+async fn open_cursor(socket: &mut Socket) -> Value {
+    let batch = json!({"steps": [{"stmt": {"sql": "VALUES (1), (2), (3)"}}]});
+    let open = json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 1, "batch": batch});
+    socket.call(open).await.unwrap();
+    json!({"type": "fetch_cursor", "cursor_id": 1, "max_count": 1})
+}
+
+/// The owner cannot know whether it is replaced, and the token revoked, however recent its last confirmation is.
+#[tokio::test(flavor = "multi_thread")]
+async fn each_cursor_fetch_confirms_that_its_token_is_not_revoked() {
+    let (cluster, client) = start_cluster(configure_cluster(3).with_peer_proxies()).await;
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let owner = cluster.find_owner("app", 0).await.unwrap();
+    let survivor = cluster.get_client((owner.index + 1) % 3);
+    let mut sockets =
+        [Socket::open(&owner.client, &token).await, Socket::open(&survivor, &token).await];
+    let fetch = join_all(sockets.iter_mut().map(open_cursor)).await.remove(0);
+    let [owner_socket, survivor_socket] = &mut sockets;
+    owner_socket.call(fetch.clone()).await.unwrap();
+
+    cut_owner(&cluster, owner.index).await;
+    let request_id = owner_socket.send_request(fetch.clone()).await;
+    wait_for_successor(&cluster, owner.index).await;
+    survivor.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    let error = survivor_socket.call(fetch).await.unwrap_err();
+    assert_eq!(error["code"], "UNAUTHORIZED");
+    let response = owner_socket.receive_response(request_id);
+    let response = tokio::time::timeout(Duration::from_millis(500), response).await;
+    assert!(!matches!(response, Ok(Ok(_))), "{response:?}");
 }
 
 /// A serverless client asks for its transaction's state after an error, and drops its stream if that fails.

@@ -8,19 +8,18 @@ use crate::Reply;
 use crate::errors::Failure;
 
 impl Execution {
-    /// Checks that the caller may still read a cursor. Like a transaction, a cursor shows only a snapshot that
-    /// is already confirmed, so a recent confirmation is enough.
     pub(super) async fn check_cursor_access(&self) -> Result<VolumeId, Failure> {
         let metadata = self.open_database().await?.metadata;
         self.check_blocks(&metadata, Access::ReadOnly)?;
-        if !self.has_recent_confirmation() {
-            self.confirm_ownership().await?;
-        }
         Ok(create_volume_id(&self.shard, metadata.id))
     }
 
+    /// A chunk continues the response to one request, whose snapshot is confirmed. So a recent confirmation is enough.
     pub(super) async fn fetch_chunk(&mut self, position: CursorPosition) -> Result<Reply, Failure> {
         let volume_id = self.check_cursor_access().await?;
+        if !self.has_recent_confirmation() {
+            self.confirm_ownership().await?;
+        }
         match self.executor.engine.fetch_chunk(volume_id, position).await {
             Ok(CursorChunk { lines, next_position }) => Ok(Reply::from_body(lines, next_position)),
             Err(error) => Err(self.convert_error(error).await),

@@ -42,11 +42,8 @@ impl Execution {
     ) -> Result<Reply, Failure> {
         let is_exempt = match &result {
             // `execute_sql` knows from the outcome whether a commit's record has served, or nothing is shown.
-            // `check_cursor_access` has its own rule.
-            Ok(_) => matches!(
-                self.request.operation,
-                Operation::Sql(_) | Operation::FetchChunk(_) | Operation::CheckCursorAccess
-            ),
+            // `fetch_chunk` has its own rule.
+            Ok(_) => matches!(self.request.operation, Operation::Sql(_) | Operation::FetchChunk(_)),
             Err(Failure::Refused(error)) => is_independent_of_ownership(error.code),
             Err(Failure::Moved) => true,
         };
