@@ -5,6 +5,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 
 ## The log and fencing
 
+- [Where a commit's time goes at full size](where-the-time-goes.md)
 - [Group commit](group-commit.md)
 - [The S3 client](store-client.md)
 - [Fencing and ownership](fencing.md)

@@ -4,3 +4,66 @@
 
 One machine cannot run forty nodes, four stores and the generators at 60,000 commits a second with three zones. Which phase of a commit has the tail when each has its own machine, and
 how long does the loss of a zone then take?
+
+## Method
+
+With `--log-filter commit_phases=trace`, an owner logs the phases of each commit. `bench/commit_phases.py` joins them to the generator's samples by database, body size and time, and `bench/sample_cpu.py`
+reads the kernel's accounts of each thread. `PHASES=1 bench/run-case CASE` does both on one machine.
+
+| Phase | From, to | The commit waits for |
+|---|---|---|
+| generator | The scheduled time, the start of the request | The generator's own cores |
+| transit | Everything outside the owner's phases, in both directions | Two hops, and the entry node's cores |
+| load, execution | The arrival at the owner, the record's entry into the log | A core, the write lock, pages and SQLite |
+| batch | Until the first upload with the record starts | Other commits that share the PUT |
+| store | Until it and all earlier records are in two buckets | The store |
+| release | Until the request's task runs again | A core |
+
+## Forty nodes on 74 machines, before any change
+
+`d9a30fb`: 400,000 databases of the standard sizes, 60,000 commits a second, three zones and default settings. Nodes had 6 vCPUs. Each zone's log store had four machines, the main store twelve, and the generators ten, all of 8 vCPUs.
+All traffic passes through user-space tunnels on those vCPUs, whose least round trip is 3 ms. The table has one in 64 commits from 30 s to 110 s of the run.
+
+**The limit** is three round trips of 3 ms, a batch wait that is uniform in 0-3 ms, the second of three store latencies that are uniform in 5-10 ms, and 0.3 ms for the batch's bytes. Sampling that sum gives a p50 of 18.3 ms and a p99 of 21.4 ms.
+
+| ms | Limit, p50 | p50 | p90 | p99 | Mean of the slowest 1% | Their largest excess | Each owner's p99: half, 90%, last |
+|---|---|---|---|---|---|---|---|
+| generator | 0 | 0.1 | 0.7 | 3.4 | 0.4 | 0% | 3, 4, 5 |
+| transit | 6 | 20.8 | 85 | 247 | 316 | 37% | 231, 274, 1,321 |
+| load and execution | 0 | 0.2 | 2.0 | 22 | 115 | 8% | 6, 47, 2,095 |
+| batch | 1.5 | 1.3 | 2.5 | 12 | 36 | 1% | 5, 75, 263 |
+| store | 10.8 | 15.8 | 42 | 192 | 288 | 54% | 70, 397, 914 |
+| release | 0 | 0.3 | 2.3 | 13 | 10 | 0% | 5, 18, 67 |
+| **Total** | **18.3** | **42** | **138** | **436** | **766** | | **265, 820, 3,165** |
+
+| Cores, median machine (90%) | Computing | In the kernel, mostly sending | Tunnel and other processes | Waiting for the disk | Stolen by the host | Idle |
+|---|---|---|---|---|---|---|
+| Node, of 6 | 0.8 (1.0) | 0.4 (0.5) | 1.2 (1.4) | 0.00 | **1.4 (2.6)** | 2.5 |
+| Log store, of 8 | 0.6 | 0.5 | 1.0 | 0.00 | **1.9 (3.0)** | 3.9 |
+| Main store, of 8 | 0.3 | 0.4 | 1.2 | 0.00 | 1.1 (2.7) | 5.0 |
+| Generator, of 8 | 0.5 | 0.3 | 1.3 | 0.00 | 1.3 (2.3) | 4.8 |
+
+**The last ones were slower machines.** The twelve nodes that lost under 0.7 cores to their hosts had a store phase of 12-13 ms at the median and 20-36 ms at p99. The eleven that lost over 2 had 22-92 ms and 83-1,130 ms.
+No machine was busy, and none waited for a disk. A bare PUT from a generator had a p99 of 103 ms. A slow node is in the path of 5% of all commits, as their owner or their entry, so one is enough to set the p99.
+Seven nodes gave their shards away for that reason, but each returned after 25 s, which made 360 moves in 160 s. One of the slowest owners was never judged slow during the run.
+
+**The loss of a zone**, 13 nodes and four store machines killed at 120 s: half of the logs were sealed after 1.5 s, 90% after 2.1 s and the last after 2.6 s. But commits failed for 37 s, 0.4% of the whole run's. Two starved survivors took their full share
+of the orphans, collapsed under it, and kept their weight, while the others had idle cores. For ten seconds, 91% of the commits that only entered through one of them took over a second. The final check found all 9,960,000 acknowledged commits.
+
+So at full size the tail is to be moved, not computed faster: a slow node must get less work, also as an entry and also during a takeover.
+
+## One quiet machine
+
+Three nodes, four stores and the generator on 12 cores without steal, at 4,500 commits a second with three zones. The limit has no hops, and the test store's 2.2 ms to another zone: a p50 of 10.8 ms and a p99 of 14.1 ms.
+
+| ms | p50 | p90 | p99 | Mean of the slowest 1% | Their largest excess |
+|---|---|---|---|---|---|
+| generator | 0.06 | 0.11 | 0.32 | 0.22 | 4% |
+| transit | 0.52 | 0.97 | 1.57 | 1.30 | 10% |
+| load and execution | 0.12 | 0.23 | 0.45 | 0.34 | 3% |
+| batch | 1.49 | 2.31 | 2.45 | 2.05 | 2% |
+| store | 9.23 | 10.70 | 11.83 | 11.54 | 80% |
+| release | 0.14 | 0.26 | 0.46 | 0.17 | 1% |
+| **Total** | **11.56** | **13.37** | **14.86** | **15.62** | |
+
+Here a commit is within 7% of the limit, and waits for 93% of its time. So what remains on good machines is to serve more commits with each core.
