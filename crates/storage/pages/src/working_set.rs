@@ -27,7 +27,10 @@ impl WorkingSet {
             size += block.get_length() as u64;
             size <= max_bytes
         });
-        Self { blocks: blocks.collect(), size: size.min(max_bytes) }
+        let mut blocks: Vec<_> = blocks.collect();
+        // A snapshot's layers are adjacent in its pack, so in this order they share requests.
+        blocks.sort_unstable_by_key(Block::get_position);
+        Self { blocks: blocks.into(), size: size.min(max_bytes) }
     }
 
     pub fn from_layers(layers: &[Arc<Layer>], max_bytes: u64) -> Self {
@@ -88,5 +91,27 @@ impl PageStore {
     /// Returns the size above which a prefetch would evict its own blocks, or those in use.
     pub fn get_max_prefetch_bytes(&self) -> u64 {
         self.disk_blocks.capacity() / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_format::{Epoch, PackId};
+
+    use super::*;
+    use crate::fetches::split_into_requests;
+
+    #[test]
+    fn layers_of_one_pack_share_a_request_whatever_their_priority() {
+        let layers = [(1, 20), (2, 0), (1, 0), (2, 10), (1, 10), (1, 30)].map(|(id, offset)| {
+            let (region, index_length, index_hash, page_count) = Default::default();
+            let (pack, length) = (PackId { epoch: Epoch(1), id }, 10);
+            let reference =
+                LayerRef { region, pack, offset, length, index_length, index_hash, page_count };
+            Layer::open_detached(reference)
+        });
+        let working_set = WorkingSet::from_layers(&layers, 50);
+        let requests = split_into_requests(working_set.blocks.iter(), |block| block);
+        assert_eq!(requests.iter().map(Vec::len).collect::<Vec<_>>(), [3, 2]);
     }
 }
