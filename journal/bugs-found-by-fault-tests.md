@@ -1,6 +1,6 @@
 # Bugs found by the fault tests
 
-The simulator covers the protocol. The tests on real processes (`docs/testing.md`) exist for what it
+The simulator covers the protocol. The tests on real processes (`testing/README.md`) exist for what it
 leaves out: threads, sockets, the HTTP client, signals, the cache file and memory. The checker and the
 tests were written from the requirements and the public protocol, before the node could run.
 

@@ -114,3 +114,16 @@ layer is kept until the page is first read.
 The design's limit of 256 KB for inline records would add 5 ms to two batches. Records above 64 KiB go to blobs
 instead, and cost their own database a second round trip. This was chosen by that arithmetic; `interference.md`
 has the flood that tests it.
+
+## Other rules for closing a batch
+
+A model of 1,500 Poisson arrivals a second, three zones and 333 batches a second compared the timer from a batch's first record with rules that weigh every record's wait.
+
+| The batch closes when | p50 | p99 | p99.9 (ms) |
+|---|---|---|---|
+| Its first record has waited for a fixed time | 11.47 | 14.79 | 15.63 |
+| The sum of exp(wait / 0.5 ms) over its records reaches a bound | 11.41 | 14.74 | 15.59 |
+| The same with 2 ms | 11.25 | 14.87 | 15.94 |
+| The first rule, with 400 batches a second | 11.16 | 14.34 | 15.15 |
+
+So no rule gains more than 0.05 ms at p99 for the same number of PUTs, and none was built.

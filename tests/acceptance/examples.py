@@ -21,12 +21,16 @@ NODE_MODULES = REPOSITORY / "tests/clients/javascript/node_modules"
 PAGES = {
     "README.md": "",
     "docs/api.md": "",
-    "docs/cli.md": """
+    "docs/cli.md": "",
+    "docs/migrations.md": """
+        flotilla db create shop-1
+        flotilla shell shop-1 "CREATE TABLE orders(item)"
         mkdir migrations
         echo 'CREATE TABLE users(name TEXT);' >migrations/0001_users.sql
         echo 'ALTER TABLE orders ADD COLUMN user_name TEXT;' >migrations/0002_orders.sql
     """,
     "docs/import-export.md": "",
+    "docs/moving.md": "echo 'CREATE TABLE orders(item);' >shop.sql",
     "docs/operations.md": "",
     "docs/security.md": "flotilla db create shop",
     "docs/test-store.md": "",
@@ -55,7 +59,7 @@ def start_server(command: list[str], directory: Path) -> Iterator[str]:
 
 def extract_blocks(page: str) -> list[tuple[str, str]]:
     text = (REPOSITORY / page).read_text()
-    blocks = re.findall(r"^```(sh|js)\n(.*?)^```$", text, re.MULTILINE | re.DOTALL)
+    blocks = re.findall(r"^ *```(sh|js)\n(.*?)^ *```$", text, re.MULTILINE | re.DOTALL)
     blocks = [(language, SKIPPED_LINE.sub("", source)) for language, source in blocks]
     return [block for block in blocks if block[1] and not SKIPPED_BLOCK.search(block[1])]
 

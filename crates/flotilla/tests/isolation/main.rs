@@ -1,4 +1,4 @@
-//! Databases with equal schemas on one node each behave as their own plain SQLite file (docs/testing.md).
+//! Databases with equal schemas on one node each behave as their own plain SQLite file (testing/README.md).
 //!
 //! This is a test binary of its own, so that it links SQLite without Flotilla's patches.
 
