@@ -21,6 +21,7 @@ paths:
       operationId: listDatabases
       tags: [Admin]
       summary: List databases, sorted by name
+      security: &read_only_admin [{ adminToken: [] }, { readOnlyAdminToken: [] }]
       parameters:
         - name: limit
           in: query
@@ -58,6 +59,7 @@ paths:
       operationId: describeDatabase
       tags: [Admin]
       summary: Get a database's settings and usage
+      security: *read_only_admin
       responses: &namespace
         "200": { $ref: "#/components/responses/Namespace" }
         default: *error
@@ -70,14 +72,35 @@ paths:
           description: An empty object
           content: { application/json: { schema: { type: object } } }
         default: *error
+  /v1/namespaces/{name}/usage:
+    parameters: *name
+    get:
+      operationId: getUsage
+      tags: [Admin]
+      summary: Get a database's usage, also with one of its own tokens
+      security: [{ adminToken: [] }, { readOnlyAdminToken: [] }, { databaseToken: [] }]
+      responses:
+        "200":
+          description: The fields of Namespace from size_bytes to cpu_time_ms, without the restrictions
+          content: { application/json: { schema: { type: object } } }
+        default: *error
   /v1/namespaces/{name}/create:
     parameters: *name
     post:
       operationId: createDatabase
       tags: [Admin]
-      summary: Create an empty database
+      summary: Create an empty database with its settings, and issue a token for it
       requestBody: { $ref: "#/components/requestBodies/Settings" }
-      responses: *namespace
+      responses:
+        "200":
+          description: The database, with the token if one was requested
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - { $ref: "#/components/schemas/Namespace" }
+                  - { type: object, properties: { token: { type: string } } }
+        default: *error
   /v1/namespaces/{name}/config:
     parameters: *name
     post:
@@ -96,7 +119,7 @@ paths:
         required: true
         content:
           application/json:
-            schema:
+            schema: &token_settings
               type: object
               required: [access]
               additionalProperties: false
@@ -236,6 +259,7 @@ paths:
       operationId: getStatus
       tags: [Admin]
       summary: Get this node's view of the cluster
+      security: *read_only_admin
       responses:
         "200":
           description: The members
@@ -417,6 +441,7 @@ paths:
 components:
   securitySchemes:
     adminToken: { type: http, scheme: bearer, description: The value of FLOTILLA_ADMIN_TOKEN }
+    readOnlyAdminToken: { type: http, scheme: bearer, description: The value of FLOTILLA_READ_ONLY_ADMIN_TOKEN }
     databaseToken: { type: http, scheme: bearer, bearerFormat: JWT }
   parameters:
     Name:
@@ -445,6 +470,20 @@ components:
                 maximum: 107374182400
                 description: The size limit, in bytes or as text such as 2GiB. Also named max_db_size.
               max_db_size: *size
+              block_reads: &block_reads { type: [boolean, "null"], description: Refuse all SQL requests }
+              block_writes: &block_writes { type: [boolean, "null"], description: Refuse commits }
+              delete_protection: &delete_protection { type: [boolean, "null"] }
+              max_requests_per_second: &max_requests_per_second
+                type: [integer, "null"]
+                minimum: 0
+                maximum: 4294967295
+                description: 0 removes the limit
+              statement_timeout_ms: &statement_timeout_ms
+                type: [integer, "null"]
+                minimum: 0
+                maximum: 4294967295
+                description: 0 restores the node's default
+              token: *token_settings
     Configuration:
       content:
         application/json:
@@ -454,19 +493,11 @@ components:
             properties:
               max_size_bytes: *size
               max_db_size: *size
-              block_reads: { type: [boolean, "null"], description: Refuse all SQL requests }
-              block_writes: { type: [boolean, "null"], description: Refuse commits }
-              delete_protection: { type: [boolean, "null"] }
-              max_requests_per_second:
-                type: [integer, "null"]
-                minimum: 0
-                maximum: 4294967295
-                description: 0 removes the limit
-              statement_timeout_ms:
-                type: [integer, "null"]
-                minimum: 0
-                maximum: 4294967295
-                description: 0 restores the node's default
+              block_reads: *block_reads
+              block_writes: *block_writes
+              delete_protection: *delete_protection
+              max_requests_per_second: *max_requests_per_second
+              statement_timeout_ms: *statement_timeout_ms
   responses:
     Namespace:
       description: The database
@@ -501,6 +532,11 @@ components:
         - statement_timeout_ms
         - commit_count
         - written_bytes
+        - rows_read
+        - rows_written
+        - request_count
+        - error_count
+        - cpu_time_ms
       properties:
         name: { $ref: "#/components/schemas/Name" }
         id: { type: string, description: "Hexadecimal, and never reused, unlike the name" }
@@ -516,13 +552,28 @@ components:
         statement_timeout_ms: { type: integer, description: 0 for the node's default }
         commit_count: { type: integer, description: Requests that have committed changes }
         written_bytes: { type: integer, description: The log bytes of those commits }
+        rows_read: { type: integer, description: Including those of failed and rolled-back statements }
+        rows_written: { type: integer, description: Likewise }
+        request_count: { type: integer }
+        error_count: { type: integer, description: Requests with at least one error }
+        cpu_time_ms: { type: integer, description: The processor time of its SQL }
         earliest_restorable_at_ms: { type: [integer, "null"], description: "Unix time, or null without a history" }
         deleted_at_ms: { type: [integer, "null"], description: "Unix time, or null unless it is deleted" }
     Activity:
       type: object
-      required: [databases, unreachable_member_count]
+      required: [databases, failures, unreachable_member_count]
       properties:
         unreachable_member_count: { type: integer }
+        failures:
+          type: array
+          description: Up to 20 databases with a timeout or a memory failure in the last minute
+          items:
+            type: object
+            required: [name, timeout_count, memory_failure_count]
+            properties:
+              name: { $ref: "#/components/schemas/Name" }
+              timeout_count: { type: integer }
+              memory_failure_count: { type: integer }
         databases:
           type: array
           items:

@@ -71,6 +71,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Connections that stay with a busy database](retained-connections.md)
 - [The serial section of one database](hot-database.md)
 - [Tenant isolation](tenant-isolation.md)
+- [Usage totals](usage.md)
 - [The default for foreign keys](foreign-key-default.md)
 - [libSQL's functions and vector indexes](libsql-functions.md)
 - [Import, export and fork](import-export.md)

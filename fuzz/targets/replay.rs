@@ -77,6 +77,8 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
         created_at_ms: 0,
         last_commit_at_ms: 0,
         written_bytes: 0,
+        usage: Default::default(),
+        sync_generation: 0,
     };
     let layers = layers.collect();
     let manifest = Manifest {

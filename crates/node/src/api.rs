@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use flotilla_engine::{CursorPosition, SqlOptions};
-use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName, Restrictions};
+use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName, Restrictions, Usage};
 use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::{Deserialize, Serialize};
@@ -81,6 +81,11 @@ pub enum Operation {
     /// Replies with `Info`.
     Create {
         max_size_bytes: Option<u64>,
+    },
+    /// Like `Create`, with restrictions that apply from the start.
+    CreateRestricted {
+        max_size_bytes: Option<u64>,
+        restrictions: RestrictionChanges,
     },
     Delete,
     /// Replies with `Info`.
@@ -248,6 +253,7 @@ pub struct DatabaseInfo {
     pub commit_count: u64,
     /// The log bytes of those commits.
     pub written_bytes: u64,
+    pub usage: Usage,
     /// `None` if the owner keeps no history.
     pub earliest_restorable_at_ms: Option<u64>,
     pub deleted_at_ms: Option<u64>,

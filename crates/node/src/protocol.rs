@@ -34,7 +34,7 @@ pub(crate) enum PeerRequest {
     PrepareShard(Preparation),
     /// The reply is that of `Node::report_health`.
     CheckReadiness,
-    /// The reply is a `DatabaseActivity` for each of the node's busiest databases.
+    /// The reply is a `DatabaseActivity` for each of the node's busiest databases, and its `DatabaseFailures`.
     MeasureActivity,
     /// The reply is that of `Node::warm_cache`.
     WarmCache(Warming),

@@ -1,6 +1,6 @@
 //! The response bodies of the admin API, in which a database is called a namespace, as in sqld.
 
-use flotilla_format::{DatabaseName, Restrictions};
+use flotilla_format::{DatabaseName, Restrictions, Usage};
 use flotilla_node::{ClusterStatus, DatabaseInfo, DatabasePage, MemberHealth};
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +17,61 @@ pub struct Namespace {
     pub restrictions: Restrictions,
     pub commit_count: u64,
     pub written_bytes: u64,
+    #[serde(flatten)]
+    pub usage: UsageTotals,
     /// `null` if the owner keeps no history.
     pub earliest_restorable_at_ms: Option<u64>,
     pub deleted_at_ms: Option<u64>,
+}
+
+/// Absent from the responses of earlier releases.
+#[derive(Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct UsageTotals {
+    pub rows_read: u64,
+    pub rows_written: u64,
+    pub request_count: u64,
+    pub error_count: u64,
+    pub cpu_time_ms: u64,
+}
+
+impl From<Usage> for UsageTotals {
+    fn from(usage: Usage) -> Self {
+        Self {
+            rows_read: usage.read_row_count,
+            rows_written: usage.written_row_count,
+            request_count: usage.request_count,
+            error_count: usage.error_count,
+            cpu_time_ms: usage.cpu_time_us / 1000,
+        }
+    }
+}
+
+/// What a database's own tokens may see of it.
+#[derive(Deserialize, Serialize)]
+pub struct TenantUsage {
+    pub size_bytes: u64,
+    pub max_size_bytes: u64,
+    pub commit_count: u64,
+    pub written_bytes: u64,
+    #[serde(flatten)]
+    pub usage: UsageTotals,
+}
+
+impl From<DatabaseInfo> for TenantUsage {
+    fn from(info: DatabaseInfo) -> Self {
+        let DatabaseInfo { size_bytes, max_size_bytes, commit_count, written_bytes, usage, .. } =
+            info;
+        Self { size_bytes, max_size_bytes, commit_count, written_bytes, usage: usage.into() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CreatedNamespace {
+    #[serde(flatten)]
+    pub namespace: Namespace,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +95,7 @@ impl From<DatabaseInfo> for Namespace {
             restrictions: info.restrictions,
             commit_count: info.commit_count,
             written_bytes: info.written_bytes,
+            usage: info.usage.into(),
             earliest_restorable_at_ms: info.earliest_restorable_at_ms,
             deleted_at_ms: info.deleted_at_ms,
         }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use flotilla_format::{DatabaseName, Restrictions};
 use flotilla_node::Timestamp;
-use flotilla_server::responses::{Namespace, NamespaceList};
+use flotilla_server::responses::{CreatedNamespace, Namespace, NamespaceList};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -25,12 +25,15 @@ pub const LIST_PAGE_SIZE: u32 = 10_000;
 #[derive(clap::Subcommand)]
 pub enum DatabaseCommand {
     /// Create an empty database
+    #[command(mut_group("Settings", |group| group.required(false)))]
     Create {
         /// 1 to 63 characters of a-z, 0-9, - and _
         name: DatabaseName,
-        /// Size limit of the database, such as 500MiB
-        #[arg(long, value_name = "SIZE")]
-        max_size: Option<ByteSize>,
+        #[command(flatten)]
+        settings: Settings,
+        /// Also print a token that opens the database until it is revoked
+        #[arg(long)]
+        with_token: bool,
     },
     /// List all databases
     List {
@@ -122,18 +125,22 @@ fn parse_milliseconds(text: &str) -> Result<u32> {
 
 pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) -> Result<()> {
     let client = &ApiClient::new(api)?;
-    let print_created = |database: Namespace| {
-        print_change(api.json, &database, |Namespace { name, size_bytes, .. }| {
-            let url = client.get_url(&format!("db/{name}/"));
-            format!("Created {name} ({}) at {url}", format_size(*size_bytes))
-        })
+    let format_created = |Namespace { name, size_bytes, .. }: &Namespace| {
+        let url = client.get_url(&format!("db/{name}/"));
+        format!("Created {name} ({}) at {url}", format_size(*size_bytes))
     };
+    let print_created = |database: Namespace| print_change(api.json, &database, format_created);
     match command {
-        DatabaseCommand::Create { name, max_size } => {
-            let settings = json!({ "max_size_bytes": max_size.map(|size| size.as_u64()) });
-            print_created(
-                client.post_json(&format!("v1/namespaces/{name}/create"), &settings).await?,
-            )
+        DatabaseCommand::Create { name, settings, with_token } => {
+            let mut body = json!(settings);
+            if with_token {
+                body["token"] = json!({"access": "rw"});
+            }
+            let created = client.post_json(&format!("v1/namespaces/{name}/create"), &body).await?;
+            print_change(api.json, &created, |CreatedNamespace { namespace, token }| match token {
+                Some(token) => format!("{}\nToken: {token}", format_created(namespace)),
+                None => format_created(namespace),
+            })
         }
         DatabaseCommand::List { deleted } => {
             let format_text = if deleted { format_deleted_list } else { format_list };
@@ -251,6 +258,11 @@ fn format_details(client: &ApiClient, database: &Namespace) -> String {
         ["Restrictions", &format_restrictions(database.restrictions)],
         ["Commits", &database.commit_count.to_string()],
         ["Written", &format_size(database.written_bytes)],
+        ["Requests", &database.usage.request_count.to_string()],
+        ["Errors", &database.usage.error_count.to_string()],
+        ["Rows read", &database.usage.rows_read.to_string()],
+        ["Rows written", &database.usage.rows_written.to_string()],
+        ["CPU time", &format!("{} ms", database.usage.cpu_time_ms)],
     ])
 }
 

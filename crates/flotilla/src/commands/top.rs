@@ -41,8 +41,20 @@ fn format_activity(activity: &ClusterActivity) -> String {
             ]
         }));
     }
-    match activity.unreachable_member_count {
-        0 => format_columns(rows),
-        count => format!("{}\n\nNodes that did not reply: {count}", format_columns(rows)),
+    let mut sections = vec![format_columns(rows)];
+    if !activity.failures.is_empty() {
+        let header = ["DATABASE", "TIMEOUTS", "MEMORY FAILURES"].map(String::from);
+        let rows = activity.failures.iter().map(|database| {
+            [
+                database.name.to_string(),
+                database.timeout_count.to_string(),
+                database.memory_failure_count.to_string(),
+            ]
+        });
+        sections.push(format_columns(std::iter::once(header).chain(rows)));
     }
+    if activity.unreachable_member_count > 0 {
+        sections.push(format!("Nodes that did not reply: {}", activity.unreachable_member_count));
+    }
+    sections.join("\n\n")
 }

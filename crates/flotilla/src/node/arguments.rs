@@ -18,6 +18,8 @@ use crate::store_arguments::StoreArguments;
 Environment:
   FLOTILLA_ADMIN_TOKEN   Bearer token for the admin API and every database, which also
                          decrypts the cluster's secret (required)
+  FLOTILLA_READ_ONLY_ADMIN_TOKEN
+                         Bearer token that reads only usage, settings and status
   FLOTILLA_TOKEN_SECRET  Signs database tokens [default: the cluster's secret]
   FLOTILLA_PEER_SECRET   Authenticates other nodes [default: the cluster's secret]
   FLOTILLA_SECONDARY_ADMIN_TOKEN, FLOTILLA_SECONDARY_TOKEN_SECRET

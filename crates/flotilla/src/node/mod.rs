@@ -141,8 +141,9 @@ async fn serve_node(
         return Ok(());
     };
     archive::check_archive(runtime, &store, archive.as_ref()).await?;
-    let authenticator =
+    let mut authenticator =
         Authenticator::new(secrets.admin_tokens, &secrets.token_secrets, &cluster, external_keys);
+    authenticator.read_only_admin_token = secrets.read_only_admin_token;
     let max_issuer_skew = authenticator.get_max_issuer_skew().unwrap_or_default();
     let node_config = NodeConfig { max_issuer_skew, zone: arguments.zone.clone(), ..node_config };
 

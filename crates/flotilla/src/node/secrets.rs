@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use flotilla_format::ClusterRecord;
 use flotilla_node::{KeyFingerprint, NodeKeys};
 use flotilla_server::{AdminToken, Secret};
@@ -10,9 +10,12 @@ use flotilla_server::{AdminToken, Secret};
 use super::{ADMIN_TOKEN_VARIABLE, PEER_SECRET_VARIABLE};
 use crate::store_arguments::read_variable;
 
+const READ_ONLY_TOKEN_VARIABLE: &str = "FLOTILLA_READ_ONLY_ADMIN_TOKEN";
+
 pub struct Secrets {
     /// The primary one first.
     pub admin_tokens: Vec<AdminToken>,
+    pub read_only_admin_token: Option<AdminToken>,
     /// The first signs tokens, and all verify them.
     pub token_secrets: Vec<Secret>,
     /// Whether `token_secrets` replace those that the cluster has recorded.
@@ -48,8 +51,16 @@ pub fn read_secrets() -> Result<Secrets> {
     let secondary_token = parse_variable("FLOTILLA_SECONDARY_ADMIN_TOKEN")?;
     let token_secret = parse_variable("FLOTILLA_TOKEN_SECRET")?.unwrap_or_default();
     let secondary_secret = parse_variable("FLOTILLA_SECONDARY_TOKEN_SECRET")?;
+    let admin_tokens: Vec<AdminToken> = [admin_token].into_iter().chain(secondary_token).collect();
+    let read_only_admin_token: Option<AdminToken> = parse_variable(READ_ONLY_TOKEN_VARIABLE)?;
+    let read_only_text = read_only_admin_token.as_ref().map(AdminToken::get_text);
+    ensure!(
+        admin_tokens.iter().all(|token| Some(token.get_text()) != read_only_text),
+        "{READ_ONLY_TOKEN_VARIABLE} equals an admin token, so it would not be read-only"
+    );
     Ok(Secrets {
-        admin_tokens: [admin_token].into_iter().chain(secondary_token).collect(),
+        admin_tokens,
+        read_only_admin_token,
         token_secrets: [token_secret].into_iter().chain(secondary_secret).collect(),
         replaces_token_secret: parse_variable("FLOTILLA_REPLACE_TOKEN_SECRET")?.unwrap_or_default(),
         replaces_cluster_secret: parse_variable("FLOTILLA_REPLACE_CLUSTER_SECRET")?

@@ -10,15 +10,16 @@ use serde_json::{Value, json};
 use crate::socket::Socket;
 use crate::{check_error, configure_cluster, count_items, create_token, start_cluster};
 
+const BILLING_TOKEN: &str = "read-only-admin-token";
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 
-/// The body is a write, on each SQL route. An export takes no fields.
+/// The body is a write, on each SQL route. An export and the usage take no fields.
 async fn send_write(client: &Client, token: Option<&str>, method: &str, path: &str) -> Response {
     let mut body = build_pipeline(&[INSERT]);
     body["batch"] = json!({"steps": [{"stmt": {"sql": INSERT}}]});
     body["stmt"] = json!({"sql": INSERT});
     let (client, headers) = (client.with_token(token), [("x-namespace", "app")]);
-    let body = if path.ends_with("/export") { json!({}) } else { body };
+    let body = if path.ends_with("/export") || path.ends_with("/usage") { json!({}) } else { body };
     client.send_request(method, path, &headers, body.to_string()).await.unwrap()
 }
 
@@ -38,7 +39,9 @@ async fn check_socket_tokens(client: &Client, path: &str, other_token: &str, rea
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_route_checks_its_documented_tokens() {
-    let (_cluster, client) = start_cluster(configure_cluster(2)).await;
+    let mut config = configure_cluster(2);
+    config.node_environment.push(("FLOTILLA_READ_ONLY_ADMIN_TOKEN".into(), BILLING_TOKEN.into()));
+    let (_cluster, client) = start_cluster(config).await;
     client.create_database("other").await.unwrap();
     let other_token = create_token(&client, "other", json!({"access": "rw"})).await;
     let write_token = create_token(&client, "app", json!({"access": "rw"})).await;
@@ -67,6 +70,12 @@ async fn every_route_checks_its_documented_tokens() {
                 check_error(&send(None).await, 401, "AUTH_MISSING");
                 check_error(&send(Some("wrong")).await, 401, "AUTH_INVALID");
                 check_error(&send(Some(&other_token)).await, 403, "FORBIDDEN");
+                if security.to_string().contains("readOnlyAdminToken") {
+                    assert_eq!(method, "GET");
+                    client.with_token(Some(BILLING_TOKEN)).get_json(&path).await.unwrap();
+                } else {
+                    check_error(&send(Some(BILLING_TOKEN)).await, 403, "FORBIDDEN");
+                }
                 if security.to_string().contains("databaseToken") {
                     let expected_status = if method == "GET" { 200 } else { 403 };
                     assert_eq!(send(Some(&read_token)).await.status, expected_status);
@@ -77,7 +86,12 @@ async fn every_route_checks_its_documented_tokens() {
             }
         }
     }
-    assert_eq!(client.describe_database("app").await.unwrap(), info);
+    let mut last_info = client.describe_database("app").await.unwrap();
+    // The read-only token's requests count.
+    for field in ["rows_read", "request_count", "error_count", "cpu_time_ms"] {
+        last_info[field] = info[field].clone();
+    }
+    assert_eq!(last_info, info);
     let list = client.get_json("/v1/namespaces").await.unwrap();
     assert_eq!(list["namespaces"].as_array().unwrap().len(), 2);
     // The same body does write with a read-write token.

@@ -24,6 +24,7 @@ mod startup;
 mod streaming;
 mod transactions;
 mod unsafe_clients;
+mod usage;
 mod websocket;
 mod websocket_buffers;
 mod websocket_errors;

@@ -14,8 +14,6 @@ const INSERT: &str = "INSERT INTO items VALUES (1)";
 async fn restrictions_apply_on_every_node_and_survive_a_crash() {
     let (cluster, client) = start_cluster(configure_cluster(2)).await;
     let token = create_token(&client, "app", json!({"access": "rw"})).await;
-    let response = client.post_json("/v1/namespaces/b/create", &json!({"block_reads": true})).await;
-    check_error(&response.unwrap(), 400, "BAD_REQUEST");
     configure_database(&client, json!({"block_writes": true})).await;
     configure_database(&client, json!({"delete_protection": true})).await;
     cluster.kill_all_nodes();

@@ -61,7 +61,9 @@ async fn verify_reports_each_deleted_or_damaged_object() {
             .max_by_key(|(_, bytes)| bytes.len())
             .unwrap();
         let full_key = format!("{STORE_PREFIX}/{key}");
-        let size = bytes.len() as u64;
+        // `verify` does not read the step of the history that may end a pack.
+        let size =
+            bytes.windows(8).position(|kind| kind == b"FLOTSTEP").unwrap_or(bytes.len()) as u64;
         for damage in [
             None,
             Some(Damage::FlipByte { offset: size - 1 }),

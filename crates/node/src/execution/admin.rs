@@ -1,6 +1,6 @@
 //! Creates, describes, configures and deletes databases.
 
-use flotilla_format::{DEFAULT_PAGE_SIZE, DatabaseName, DatabaseSettings};
+use flotilla_format::{DEFAULT_PAGE_SIZE, DatabaseName, DatabaseSettings, Restrictions};
 use flotilla_runtime::Pool;
 use flotilla_shard::{DatabaseView, NewDatabase, ShardError};
 
@@ -29,6 +29,7 @@ pub(crate) fn describe_database(
         restrictions: metadata.settings.restrictions,
         commit_count: version.transaction_id,
         written_bytes: metadata.written_bytes,
+        usage: metadata.usage,
         earliest_restorable_at_ms: history_start_ms
             .map(|time_ms| time_ms.max(metadata.created_at_ms)),
         deleted_at_ms: None,
@@ -48,11 +49,13 @@ impl Execution {
     pub(super) async fn create_empty_database(
         &mut self,
         max_size_bytes: Option<u64>,
+        restrictions: RestrictionChanges,
     ) -> Result<Reply, Failure> {
         let max_size_bytes = validate_size_limit(max_size_bytes)?;
         let page_size = DEFAULT_PAGE_SIZE;
         self.create_database(NewDatabase {
             max_size_bytes,
+            restrictions: restrictions.apply_to(Restrictions::default()),
             page_size,
             page_count: 0,
             layers: Vec::new(),
@@ -148,6 +151,9 @@ impl Execution {
     }
 
     pub(super) async fn describe(&self) -> Result<Reply, Failure> {
+        let id = self.open_database().await?.metadata.id;
+        // Totals that a caller has seen are durable, so they never decrease.
+        self.shard.log_usage(id..=id);
         let database = self.open_database().await?;
         self.wait_until_shard_is_visible().await?;
         Ok(self.create_info_reply(&database))

@@ -249,7 +249,13 @@ impl Execution {
             self.get_complete_import(transfer, page_count, max_size_bytes)?;
         let layers = pinned_layers.iter().map(|layer| layer.reference).collect();
         self.wait_unless_abandoned(self.executor.context.wait_for_log_capacity()).await?;
-        let pages = NewDatabase { max_size_bytes, page_size, page_count, layers };
+        let pages = NewDatabase {
+            max_size_bytes,
+            restrictions: Default::default(),
+            page_size,
+            page_count,
+            layers,
+        };
         let result = self.shard.undelete_database(&deleted, pages, self.receipt.take());
         self.finish_change(result).await
     }

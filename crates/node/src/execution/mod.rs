@@ -13,6 +13,7 @@ mod rate_limiter;
 mod restrictions;
 mod sql;
 mod transfers;
+mod usage;
 mod volume;
 
 use std::sync::Arc;
@@ -36,10 +37,14 @@ pub(crate) use self::history::describe_deletion;
 use self::keyed_outcomes::KeyedOutcomes;
 use self::rate_limiter::RateLimiter;
 use self::transfers::Transfers;
+use self::usage::UsageMeter;
 pub(crate) use self::volume::create_volume_id;
 use crate::errors::Failure;
 use crate::protocol::Attempt;
-use crate::{Credential, ErrorCode, NodeConfig, NodeError, Operation, Reply, Request};
+use crate::recent_failures::RecentFailures;
+use crate::{
+    Credential, ErrorCode, NodeConfig, NodeError, Operation, Reply, Request, RestrictionChanges,
+};
 
 pub(crate) struct Executor {
     pub runtime: Runtime,
@@ -51,6 +56,7 @@ pub(crate) struct Executor {
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
     rate_limiter: RateLimiter,
+    pub recent_failures: RecentFailures,
     /// Locked during each creation and deletion.
     recent_deletions: Mutex<RecentDeletions>,
     /// A monotonic time, in milliseconds, after which the ownership was confirmed.
@@ -88,6 +94,8 @@ struct Execution {
     body_hash: u64,
     /// Cancelled once nobody waits for the reply.
     abandonment: CancellationToken,
+    /// Set if the request counts in its database's usage.
+    meter: Option<Arc<UsageMeter>>,
 }
 
 /// An execution that its caller polls. If the caller leaves, it ends in a task of its own, and holds
@@ -120,6 +128,7 @@ impl Executor {
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             rate_limiter: RateLimiter::default(),
+            recent_failures: RecentFailures::new(),
             recent_deletions: Mutex::new(RecentDeletions::new(config.max_issuer_skew)),
             confirmed_time_ms: AtomicU64::new(0),
             next_storage_log_time: Mutex::default(),
@@ -146,6 +155,7 @@ impl Executor {
             receipt: None,
             body_hash: 0,
             abandonment: abandonment.clone(),
+            meter: None,
         };
         let mut running = RunningExecution { runtime: &self.runtime, abandonment, future: None };
         let result = running.future.insert(Box::pin(execution.run_request(origin))).await;
@@ -165,6 +175,7 @@ impl Executor {
     /// Frees what idle transfers and finished or sealed senders have left.
     pub fn remove_finished_state(&self, is_sealed: impl Fn(IncarnationId) -> bool) {
         self.rate_limiter.remove_idle(self.runtime.get_monotonic_time());
+        self.recent_failures.remove_expired(self.runtime.get_monotonic_time());
         self.transfers.remove_idle(self.runtime.get_monotonic_time());
         self.attempts.remove_finished(|sender, request_id| {
             let first_open_id = if is_sealed(sender) { u64::MAX } else { 0 };
@@ -220,7 +231,10 @@ impl Execution {
                 unreachable!("`execute_operation` executes SQL requests")
             }
             Operation::Create { max_size_bytes } => {
-                self.create_empty_database(max_size_bytes).await
+                self.create_empty_database(max_size_bytes, RestrictionChanges::default()).await
+            }
+            Operation::CreateRestricted { max_size_bytes, restrictions } => {
+                self.create_empty_database(max_size_bytes, restrictions).await
             }
             Operation::FetchChunk(position) => self.fetch_chunk(position).await,
             Operation::CloseCursor(position) => self.close_cursor(position).await,

@@ -9,7 +9,7 @@ use flotilla_format::{DatabaseId, DatabaseMetadata, Receipt};
 use flotilla_pages::PageError;
 use flotilla_runtime::CancellationToken;
 use flotilla_runtime::mutation::{Mutation, is_mutated, observe_commit};
-use flotilla_shard::{Commit, CommitTicket, LargeCommitError, ShardError};
+use flotilla_shard::{Commit, CommitTicket, LargeCommitError, RequestGuard, ShardError};
 use futures::future::try_join;
 use tokio::sync::oneshot;
 
@@ -28,6 +28,17 @@ impl Execution {
         let shard = self.shard.clone();
         let mut running =
             shard.activity.begin_request(|| continues_transaction(&self.request.body)).await;
+        let result = self.execute_running_request(executor, origin, &mut running).await;
+        self.count_usage(&result);
+        result
+    }
+
+    async fn execute_running_request(
+        &mut self,
+        executor: &Executor,
+        origin: Option<Origin>,
+        running: &mut RequestGuard<'_>,
+    ) -> Result<Reply, Failure> {
         let repetition = origin.filter(|origin| origin.attempt.unknown_count > 0);
         let idempotency_key = self.request.idempotency_key.take();
         let database = match &idempotency_key {
@@ -77,6 +88,7 @@ impl Execution {
         let mut options = std::mem::take(options);
         // The response to a request with a key may have to be stored.
         options.allows_streaming &= client_lock.is_none();
+        self.start_meter(database_id);
         let rate_charge = self.admit_sql_request(options.endpoint, &database.metadata)?;
         // A client that leaves will repeat its keyed request, and needs its transaction for that.
         let abandonment = match client_lock.is_some() && continues_transaction(&self.request.body) {

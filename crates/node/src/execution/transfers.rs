@@ -167,7 +167,13 @@ impl Execution {
             self.get_complete_import(id, page_count, max_size_bytes)?;
         let layers = pinned_layers.iter().map(|layer| layer.reference).collect();
         let result = self
-            .create_database(NewDatabase { max_size_bytes, page_size, page_count, layers })
+            .create_database(NewDatabase {
+                max_size_bytes,
+                restrictions: Default::default(),
+                page_size,
+                page_count,
+                layers,
+            })
             .await;
         self.end_transfer(id)?;
         result

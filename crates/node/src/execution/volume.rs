@@ -4,13 +4,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
+use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId, Work};
 use flotilla_format::{DatabaseId, DatabaseName, ReceiptKey, Restrictions};
 use flotilla_log::ConfirmationTicket;
 use flotilla_pages::{PageError, ReadHistory};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
 
 use super::restrictions::RateCharge;
+use super::usage::UsageMeter;
 use super::{Execution, Executor};
 use crate::Credential;
 use crate::statement_timeout::compute_statement_timeout;
@@ -33,6 +34,7 @@ pub(super) struct ShardVolume {
     executor: Weak<Executor>,
     receipt_key: Option<ReceiptKey>,
     rate_charge: Option<RateCharge>,
+    meter: Option<Arc<UsageMeter>>,
 }
 
 struct ShardSnapshot {
@@ -66,6 +68,7 @@ impl ShardVolume {
             executor: Arc::downgrade(executor),
             receipt_key: receipt.as_ref().map(|receipt| receipt.key.clone()),
             rate_charge,
+            meter: execution.meter.clone(),
         }
     }
 
@@ -120,6 +123,15 @@ impl Volume for ShardVolume {
     fn check_for_repetition(&self) -> bool {
         let attempt = self.executor.upgrade().zip(self.receipt_key.as_ref());
         attempt.is_some_and(|(executor, key)| executor.attempts.check_for_waiters(key))
+    }
+
+    fn record_work(&self, part: Work) {
+        if let Some(meter) = &self.meter
+            && let Some(part) = meter.add_work(part)
+            && let Some(executor) = self.executor.upgrade()
+        {
+            executor.add_usage(&self.shard, &self.name, self.database_id, part, 0);
+        }
     }
 
     fn prepare_read(&self) {

@@ -68,6 +68,11 @@ pub trait Platform: Send + Sync + 'static {
         Duration::ZERO
     }
 
+    /// Returns the processor time that the calling thread has used.
+    fn get_thread_cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns the mean time for which the latest foreground tasks and blocking jobs waited for a thread.
     /// It is under a millisecond unless the processor is saturated or taken by other processes.
     fn get_scheduling_delay(&self) -> Duration {

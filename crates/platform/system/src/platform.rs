@@ -88,6 +88,10 @@ impl Platform for SystemPlatform {
         foreground::get_job_waiting_time()
     }
 
+    fn get_thread_cpu_time(&self) -> Duration {
+        read_clock(ClockId::ThreadCPUTime)
+    }
+
     fn get_scheduling_delay(&self) -> Duration {
         self.foreground.get_scheduling_delay()
     }

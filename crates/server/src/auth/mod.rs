@@ -40,6 +40,10 @@ impl AdminToken {
     pub fn get_text(&self) -> &str {
         &self.0
     }
+
+    fn is_equal_to(&self, token: &str) -> bool {
+        constant_time::verify_slices_are_equal(token.as_bytes(), self.0.as_bytes()).is_ok()
+    }
 }
 
 impl FromStr for AdminToken {
@@ -56,6 +60,8 @@ impl FromStr for AdminToken {
 
 pub struct Authenticator {
     admin_tokens: Vec<AdminToken>,
+    /// Opens no database, and only the routes that report usage and status.
+    pub read_only_admin_token: Option<AdminToken>,
     keys: TokenKeys,
     /// The grants of verified tokens, by a digest of the database name and the token.
     grants: Cache<[u8; 16], Grant>,
@@ -77,6 +83,7 @@ impl Authenticator {
         let keys = TokenKeys::derive(&secrets, external_keys);
         Self {
             admin_tokens,
+            read_only_admin_token: None,
             keys,
             grants: Cache::new(CACHED_TOKEN_COUNT),
             revocations: Revocations::default(),
@@ -134,15 +141,21 @@ impl Authenticator {
 
     /// Returns the index of `token` among the admin tokens.
     pub(crate) fn find_admin_token(&self, token: &str) -> Option<usize> {
-        self.admin_tokens.iter().position(|AdminToken(expected)| {
-            constant_time::verify_slices_are_equal(token.as_bytes(), expected.as_bytes()).is_ok()
-        })
+        self.admin_tokens.iter().position(|expected| expected.is_equal_to(token))
+    }
+
+    pub(crate) fn is_read_only_admin(&self, token: &str) -> bool {
+        self.read_only_admin_token.as_ref().is_some_and(|expected| expected.is_equal_to(token))
     }
 
     fn verify_token(&self, token: &str) -> Result<claims::VerifiedClaims, ApiError> {
         if token.is_empty() {
             let message = "the request has no token: send the header Authorization: Bearer TOKEN";
             return Err(ApiError::new(ErrorCode::AuthMissing, message));
+        }
+        if self.is_read_only_admin(token) {
+            let message = "the read-only admin token can only read usage, settings and status";
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         if token.len() > MAX_TOKEN_BYTES {
             return Err(build_token_error(format!("it is longer than {MAX_TOKEN_BYTES} bytes")));

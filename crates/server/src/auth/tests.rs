@@ -38,6 +38,7 @@ fn issue_token(authenticator: &Authenticator, access: Access) -> String {
         restrictions: Default::default(),
         commit_count: 0,
         written_bytes: 0,
+        usage: Default::default(),
         earliest_restorable_at_ms: None,
         deleted_at_ms: None,
     };

@@ -4,23 +4,26 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{FromRequest, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
-use flotilla_format::{DatabaseName, Restrictions};
+use flotilla_format::DatabaseName;
 use flotilla_node::{
-    ClusterActivity, DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, RestrictionChanges,
+    ClusterActivity, Credential, DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, Request,
+    RestrictionChanges,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::extract::{Admin, Disabled, NamePath, NoOptions, Options};
-use crate::auth::Access;
+use super::extract::{Admin, Disabled, NamePath, NoOptions, Options, ReadOnlyAdmin};
+use crate::auth::{Access, get_bearer_token};
 use crate::error::ApiError;
-use crate::responses::{IssuedToken, Namespace, NamespaceList, Status};
+use crate::responses::{
+    CreatedNamespace, IssuedToken, Namespace, NamespaceList, Status, TenantUsage,
+};
 use crate::state::ServerState;
 
 type SharedState = State<Arc<ServerState>>;
@@ -30,6 +33,7 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
     Router::new()
         .route("/v1/namespaces", get(list_databases))
         .route("/v1/namespaces/{name}", get(describe_database).delete(delete_database))
+        .route("/v1/namespaces/{name}/usage", get(get_usage))
         .route("/v1/namespaces/{name}/create", post(create_database))
         .route("/v1/namespaces/{name}/config", post(configure_database))
         .route("/v1/namespaces/{name}/tokens", post(create_token))
@@ -42,7 +46,7 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct DatabaseSettings {
+struct DatabaseSettings<Token = Disabled> {
     #[serde(alias = "max_db_size")]
     max_size_bytes: Option<ByteSize>,
     block_reads: Option<bool>,
@@ -50,6 +54,7 @@ struct DatabaseSettings {
     delete_protection: Option<bool>,
     max_requests_per_second: Option<u32>,
     statement_timeout_ms: Option<u32>,
+    token: Token,
     allow_attach: Disabled,
     block_reason: Disabled,
     bottomless_db_id: Disabled,
@@ -63,7 +68,7 @@ struct DatabaseSettings {
     txn_timeout_s: Disabled,
 }
 
-impl DatabaseSettings {
+impl<Token> DatabaseSettings<Token> {
     fn get_restrictions(&self) -> RestrictionChanges {
         RestrictionChanges {
             block_reads: self.block_reads,
@@ -88,6 +93,18 @@ struct TokenSettings {
     expires_in_seconds: Option<NonZeroU32>,
 }
 
+impl TokenSettings {
+    fn issue_token(&self, state: &ServerState, database: &DatabaseInfo) -> String {
+        let lifetime = self.expires_in_seconds.map(|count| Duration::from_secs(count.get().into()));
+        state.config.authenticator.issue_token(
+            database,
+            self.access,
+            state.runtime.get_unix_time(),
+            lifetime,
+        )
+    }
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Cancellation {
@@ -106,7 +123,7 @@ async fn fetch_info(
 }
 
 async fn list_databases(
-    _: Admin,
+    _: ReadOnlyAdmin,
     State(state): SharedState,
     Options { query, .. }: Options<NoOptions, ListQuery>,
 ) -> Result<Response, ApiError> {
@@ -120,23 +137,40 @@ async fn create_database(
     _: Admin,
     State(state): SharedState,
     NamePath(database): NamePath,
-    Options { body, .. }: Options<DatabaseSettings>,
-) -> NamespaceResult {
-    if body.get_restrictions().apply_to(Restrictions::default()) != Restrictions::default() {
-        let message = "blocks, delete_protection, max_requests_per_second and statement_timeout_ms are set with /config";
-        return Err(ApiError::new(ErrorCode::BadRequest, message));
-    }
+    Options { body, .. }: Options<DatabaseSettings<Option<TokenSettings>>>,
+) -> Result<Json<CreatedNamespace>, ApiError> {
     let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());
-    Ok(Json(fetch_info(&state, database, Operation::Create { max_size_bytes }).await?.into()))
+    let operation =
+        Operation::CreateRestricted { max_size_bytes, restrictions: body.get_restrictions() };
+    let info = fetch_info(&state, database, operation).await?;
+    let token = body.token.map(|settings| settings.issue_token(&state, &info));
+    Ok(Json(CreatedNamespace { namespace: info.into(), token }))
 }
 
 async fn describe_database(
-    _: Admin,
+    _: ReadOnlyAdmin,
     State(state): SharedState,
     NamePath(database): NamePath,
     _: Options,
 ) -> NamespaceResult {
     Ok(Json(fetch_info(&state, database, Operation::Describe).await?.into()))
+}
+
+async fn get_usage(
+    State(state): SharedState,
+    NamePath(database): NamePath,
+    request: axum::extract::Request,
+) -> Result<Json<TenantUsage>, ApiError> {
+    let token = get_bearer_token(request.headers());
+    let credential = match state.config.authenticator.is_read_only_admin(token) {
+        true => Credential::Admin,
+        false => state.authenticate(token, &database)?,
+    };
+    <Options>::from_request(request, &()).await?;
+    match state.execute_as_client(Request::new(database, credential, Operation::Describe)).await? {
+        Reply::Info(info) => Ok(Json(info.into())),
+        _ => Err(ApiError::from_unexpected_reply()),
+    }
 }
 
 async fn configure_database(
@@ -168,11 +202,8 @@ async fn create_token(
     NamePath(database): NamePath,
     Options { body: settings, .. }: Options<TokenSettings>,
 ) -> Result<Json<IssuedToken>, ApiError> {
-    let lifetime = settings.expires_in_seconds.map(|count| Duration::from_secs(count.get().into()));
     let info = fetch_info(&state, database, Operation::Describe).await?;
-    let unix_time = state.runtime.get_unix_time();
-    let token = state.config.authenticator.issue_token(&info, settings.access, unix_time, lifetime);
-    Ok(Json(IssuedToken { token }))
+    Ok(Json(IssuedToken { token: settings.issue_token(&state, &info) }))
 }
 
 async fn revoke_tokens(
@@ -224,7 +255,11 @@ async fn measure_activity(
     Json(state.node.measure_cluster_activity().await)
 }
 
-async fn get_cluster_status(_: Admin, State(state): SharedState, _: Options) -> Json<Status> {
+async fn get_cluster_status(
+    _: ReadOnlyAdmin,
+    State(state): SharedState,
+    _: Options,
+) -> Json<Status> {
     let status = state.node.get_status();
     let health = state.node.check_members(&status.members).await;
     Json(Status::new(status, health))

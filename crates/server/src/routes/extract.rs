@@ -31,6 +31,23 @@ impl FromRequestParts<Arc<ServerState>> for Admin {
     }
 }
 
+/// Like `Admin`, and also accepts the read-only admin token.
+pub struct ReadOnlyAdmin;
+
+impl FromRequestParts<Arc<ServerState>> for ReadOnlyAdmin {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        state: &Arc<ServerState>,
+    ) -> Result<Self, ApiError> {
+        if !state.config.authenticator.is_read_only_admin(get_bearer_token(&parts.headers)) {
+            Admin::from_request_parts(parts, state).await?;
+        }
+        Ok(Self)
+    }
+}
+
 /// The database name in the path, or a tuple of several.
 pub struct NamePath<T = DatabaseName>(pub T);
 

@@ -10,7 +10,7 @@ use axum::routing::get;
 use flotilla_node::ErrorCode;
 use metrics::gauge;
 
-use super::extract::Admin;
+use super::extract::ReadOnlyAdmin;
 use crate::error::ApiError;
 use crate::state::ServerState;
 
@@ -45,7 +45,7 @@ async fn check_health(
 }
 
 async fn render_metrics(
-    admin: Result<Admin, ApiError>,
+    admin: Result<ReadOnlyAdmin, ApiError>,
     State(state): State<Arc<ServerState>>,
 ) -> Result<impl IntoResponse, ApiError> {
     if state.config.has_private_metrics {

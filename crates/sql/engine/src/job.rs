@@ -14,7 +14,7 @@ use crate::plan::Plan;
 use crate::stream::Stream;
 use crate::{
     Access, Confirmation, Engine, ErrorCode, ReleaseCondition, SessionState, SqlError, SqlOptions,
-    SqlOutcome, StreamEffect, Volume, VolumeError,
+    SqlOutcome, StreamEffect, Volume, VolumeError, Work,
 };
 
 pub(crate) struct Job {
@@ -99,6 +99,9 @@ impl Job {
             let baton = baton.encode(self.volume.get_id().database_id, self.access);
             return Ok(self.create_outcome(Ok(writer.finish(Some(&baton), None).into())));
         }
+        let mut work = Work::default();
+        work.record_error(error.code);
+        self.volume.record_work(work);
         for _ in requests {
             writer.write_error(error);
             if writer.get_size() > engine.config.max_response_bytes {

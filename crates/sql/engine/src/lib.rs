@@ -25,6 +25,7 @@ mod stored_sql;
 mod stream;
 mod stream_table;
 mod volume;
+mod work;
 
 pub use activity::{DatabaseActivity, MAX_REPORTED_DATABASE_COUNT, StatementActivity};
 pub use admission::PageWait;
@@ -49,3 +50,4 @@ pub use request::{
 pub use session_url::{SESSION_SEGMENT, SessionState};
 pub use sql::prepares_later_statements;
 pub use volume::{Committer, Volume, VolumeId};
+pub use work::Work;

@@ -7,6 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_sqlite::{PageChanges, Snapshot, VolumeError};
 
+use crate::Work;
+
 /// One database during one period of ownership. Connections and streams never outlive it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct VolumeId {
@@ -57,6 +59,10 @@ pub trait Volume: Send + Sync {
     fn check_for_repetition(&self) -> bool {
         false
     }
+
+    /// Called for each part of the request's work, before the response that shows it. The rows of a discarded run
+    /// are not reported, but its CPU time is.
+    fn record_work(&self, _part: Work) {}
 
     /// Announces a request that will probably only read, so that its confirmation can run beside it.
     fn prepare_read(&self) {}

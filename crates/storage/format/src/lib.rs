@@ -17,6 +17,7 @@ mod receipt_file;
 mod record;
 mod restrictions;
 mod segment;
+mod usage;
 mod v1;
 mod v2;
 mod validation;
@@ -37,6 +38,7 @@ pub use metadata::*;
 pub use receipt_file::{ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, ReceiptIndex};
 pub use record::{Change, Receipt, ReceiptKey, Record};
 pub use segment::{Section, SectionRef, SegmentIndex, SegmentRef, encode_segments};
+pub use usage::Usage;
 pub use validation::is_valid_page_size;
 
 /// A database file is stored, imported and exported in regions of this size.

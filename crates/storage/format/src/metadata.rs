@@ -11,7 +11,7 @@ use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     BatchPart, Catalog, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef,
     LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, ShardHistory, Slot,
-    StoredFormat, decode_extensible, encode_with_field, v1, v2,
+    StoredFormat, Usage, decode_extensible, encode_with_field, v1, v2,
 };
 
 /// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.
@@ -127,6 +127,9 @@ pub struct DatabaseMetadata {
     pub created_at_ms: u64,
     pub last_commit_at_ms: u64,
     pub written_bytes: u64,
+    pub usage: Usage,
+    /// The last generation of libSQL's sync protocol, or 0 if the database has never had a replica.
+    pub sync_generation: u32,
 }
 
 impl DatabaseMetadata {

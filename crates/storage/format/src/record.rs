@@ -7,7 +7,7 @@ use crate::compression::compress_block;
 use crate::envelope::{FormatError, create_corruption_error, serialize_after};
 use crate::validation::decode_page_size;
 use crate::{
-    DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PackId, PageDiff,
+    DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PackId, PageDiff, Usage,
     decode_extensible, v1,
 };
 
@@ -61,6 +61,14 @@ pub enum Change {
         page_size: u32,
         page_count: u32,
         layers: Vec<LayerRef>,
+    },
+    /// Totals instead of increments, so that a lost record costs nothing once a later one is applied.
+    Usage {
+        totals: Usage,
+    },
+    /// Sets `DatabaseMetadata::sync_generation`.
+    Sync {
+        generation: u32,
     },
 }
 

@@ -9,6 +9,7 @@ use crate::validation::decode_page_size;
 use crate::{
     DatabaseId, DatabaseName, Epoch, IncarnationId, InheritedLog, LayerRef, LostRecords, Lsn,
     NodeStatus, PackId, PageDiff, Receipt, Restrictions, SectionRef, SegmentRef, Sequence, Slot,
+    Usage,
 };
 
 #[derive(Deserialize)]
@@ -30,6 +31,10 @@ struct DatabaseMetadata {
     created_at_ms: u64,
     last_commit_at_ms: u64,
     written_bytes: u64,
+    #[serde(skip)]
+    usage: Usage,
+    #[serde(skip)]
+    sync_generation: u32,
 }
 
 #[derive(Deserialize)]

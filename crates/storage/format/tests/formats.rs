@@ -108,6 +108,8 @@ fn create_manifest() -> Manifest {
         created_at_ms: 1,
         last_commit_at_ms: 2,
         written_bytes: 3,
+        usage: Usage::default(),
+        sync_generation: 0,
     };
     Manifest {
         history: Default::default(),
@@ -468,11 +470,20 @@ fn records_that_version_4_has_added_match_their_golden_files() {
         ..SETTINGS.restrictions
     };
     let layers = vec![create_layer(&create_sample_pages()).0];
+    let totals = Usage {
+        read_row_count: 1,
+        written_row_count: 2,
+        request_count: 3,
+        error_count: 4,
+        cpu_time_us: u64::MAX,
+    };
     for (name, change) in [
         (
             "record-timeout",
             Change::Configure { settings: DatabaseSettings { restrictions, ..SETTINGS } },
         ),
+        ("record-usage", Change::Usage { totals }),
+        ("record-sync", Change::Sync { generation: 1 << 30 }),
         (
             "record-undelete",
             Change::Undelete {

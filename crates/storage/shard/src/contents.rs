@@ -129,6 +129,8 @@ impl ShardContents {
                     created_at_ms: first_creation_ms.unwrap_or(unix_time_ms),
                     last_commit_at_ms: unix_time_ms,
                     written_bytes: 0,
+                    usage: Default::default(),
+                    sync_generation: 0,
                 };
                 let version = Version::new(database_id, 0, page_size, page_count, opened_layers);
                 let account = self.account.get_budget().create_account();
@@ -152,6 +154,10 @@ impl ShardContents {
                 database.metadata.settings = settings;
             }
             (Change::Unchanged, Some(_)) => {}
+            (Change::Usage { totals }, Some(database)) => database.metadata.usage = totals,
+            (Change::Sync { generation }, Some(database)) => {
+                database.metadata.sync_generation = generation
+            }
             (Change::Delete, Some(database)) => {
                 self.deletions.push(describe_event(&name, database, sequence, unix_time_ms, false));
                 self.backlog.remove_database(database);

@@ -25,9 +25,10 @@ mod scheduler;
 mod shard;
 mod snapshot;
 mod snapshot_policy;
+mod usage;
 mod watermark;
 
-pub use activity::{Activity, Work};
+pub use activity::{Activity, RequestGuard, Work};
 pub use catalog::{DatabaseCursor, DatabaseLease};
 pub use claim::{ClaimOutcome, claim_shard, prepare_orphan, prepare_shard};
 pub use collection::collect_sealed_log;

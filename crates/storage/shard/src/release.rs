@@ -68,6 +68,7 @@ impl Shard {
             let mut stored = self.stored.lock().await;
             // If the manifest of an idle shard is damaged, only this owner still has its contents.
             let is_forced = self.detect_manifest_damage(&mut stored).await;
+            self.log_usage(..);
             self.write_snapshot(&mut stored, is_forced).await;
         };
         self.stopped.run_until_cancelled(snapshot).await;
@@ -86,6 +87,7 @@ impl Shard {
         if !may_stop() {
             return false;
         }
+        self.log_remaining_usage(&mut state);
         state.is_serving = is_mutated(Mutation::ServeDuringRelease);
         state
             .contents

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use flotilla_format::{
     Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Manifest,
-    Payload, Receipt, Record, Sequence, ShardId,
+    Payload, Receipt, Record, Restrictions, Sequence, ShardId,
 };
 use flotilla_pages::{PackSet, PackWriter, Version};
 use parking_lot::{Mutex, MutexGuard};
@@ -19,6 +19,7 @@ use crate::database::Database;
 use crate::history::HistoryState;
 use crate::pins::Pins;
 use crate::snapshot::StoredSnapshot;
+use crate::usage::UnloggedUsage;
 use crate::{Activity, DatabaseView, ShardContext};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +50,7 @@ pub enum ShardError {
 
 pub struct NewDatabase {
     pub max_size_bytes: u64,
+    pub restrictions: Restrictions,
     pub page_size: u32,
     pub page_count: u32,
     /// Sorted by region. The caller keeps their packs alive until the database is created.
@@ -70,6 +72,7 @@ pub(crate) struct ShardState {
     pub contents: ShardContents,
     pub positions: LogPositions,
     pub pins: Pins,
+    pub unlogged_usage: UnloggedUsage,
 }
 
 pub struct Shard {
@@ -125,6 +128,7 @@ impl Shard {
             contents,
             positions: LogPositions::default(),
             pins: Pins::default(),
+            unlogged_usage: UnloggedUsage::new(),
         };
         Arc::new(Self {
             id,
@@ -240,7 +244,7 @@ impl Shard {
     pub fn create_database(
         &self,
         name: &DatabaseName,
-        NewDatabase { max_size_bytes, page_size, page_count, layers }: NewDatabase,
+        NewDatabase { max_size_bytes, restrictions, page_size, page_count, layers }: NewDatabase,
         receipt: Option<Receipt>,
     ) -> Result<DatabaseView, ShardError> {
         let runtime = &self.context.runtime;
@@ -250,7 +254,7 @@ impl Shard {
             max_size_bytes,
             token_generation: 0,
             tokens_valid_from_ms,
-            restrictions: Default::default(),
+            restrictions,
         };
         let mut state = self.lock_if_serving()?;
         if state.contents.databases.contains_key(name) {
@@ -292,6 +296,7 @@ impl Shard {
             return Err(ShardError::Protected);
         }
         self.drop_unlogged_commits(database);
+        self.log_database_usage(&mut state, id);
         self.log_change(&mut state, name, id, Change::Delete, receipt);
         Ok(())
     }
@@ -304,16 +309,28 @@ impl Shard {
         change: Change,
         receipt: Option<Receipt>,
     ) {
+        let lsn = self.log_record(state, name, database_id, change, receipt);
+        if let Ok(database) = state.get_database(name, database_id) {
+            database.metadata_lsn = lsn;
+        }
+    }
+
+    /// Unlike after `log_change`, the database's requests do not wait for the record.
+    pub(crate) fn log_record(
+        &self,
+        state: &mut ShardState,
+        name: &DatabaseName,
+        database_id: DatabaseId,
+        change: Change,
+        receipt: Option<Receipt>,
+    ) -> Lsn {
         let unix_time_ms = self.context.get_unix_time_ms();
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let bytes = record.encode();
         (state.contents.apply_record(&self.packs, record, bytes.len(), None))
             .expect("the change was validated under the same lock");
         let sequence = state.contents.sequence;
-        let lsn = self.append_entry(&mut state.positions, sequence, Payload::Inline(bytes));
-        if let Ok(database) = state.get_database(name, database_id) {
-            database.metadata_lsn = lsn;
-        }
+        self.append_entry(&mut state.positions, sequence, Payload::Inline(bytes))
     }
 
     pub(crate) fn append_entry(

@@ -63,6 +63,7 @@ impl OwnerState {
             restrictions: Default::default(),
             commit_count: 0,
             written_bytes: 0,
+            usage: Default::default(),
             earliest_restorable_at_ms: None,
             deleted_at_ms: None,
         }))

@@ -12,6 +12,16 @@ pub(super) enum Failure {
     Request(SqlError),
 }
 
+impl Failure {
+    pub fn get_statement_code(&self) -> Option<&'static str> {
+        match self {
+            Self::Statement(error) => Some(error.code),
+            Self::Sqlite(error) => Some(error.get_code_name()),
+            Self::Request(_) => None,
+        }
+    }
+}
+
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         Self::Statement(error)

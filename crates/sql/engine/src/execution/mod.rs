@@ -34,9 +34,10 @@ use crate::database::Database;
 use crate::job::Job;
 use crate::plan::find_last_transaction_end;
 use crate::stream::{ABORTED_CODE, Stream, Transaction};
+use crate::work::CpuTimer;
 use crate::{
     Access, ClientTraits, Committer, Confirmation, Endpoint, Engine, ErrorCode, ReleaseCondition,
-    SqlError, SqlOptions, SqlOutcome, StreamEffect, Volume, VolumeError, sql,
+    SqlError, SqlOptions, SqlOutcome, StreamEffect, Volume, VolumeError, Work, sql,
 };
 
 struct Execution<'a> {
@@ -91,6 +92,7 @@ pub(crate) fn run(
     interruption: JobInterruption,
     is_cancelled: bool,
 ) -> Result<Result<SqlOutcome, SqlError>, Box<DiscardedRun>> {
+    let _cpu_timer = CpuTimer::start(&database.runtime, &*job.volume);
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
     let replay_start = ReplayStart::from_stream(&stream, now);
@@ -137,6 +139,8 @@ fn end_request(
     committer: Committer,
     replay_start: Option<ReplayStart>,
 ) -> Result<SqlOutcome, SqlError> {
+    let has_error = execution.last_error.is_some();
+    job.volume.record_work(Work { has_error, ..execution.output.work });
     if execution.output.get_streaming_deadline().is_some() {
         return execution.finish_streaming(result);
     }

@@ -9,7 +9,7 @@ use flotilla_sqlite::{Reservation, Statement};
 use super::failure::Failure;
 use super::streaming::Streamer;
 use crate::database::Database;
-use crate::{Endpoint, ErrorCode, SqlError};
+use crate::{Endpoint, ErrorCode, SqlError, Work};
 
 /// The first chunk is not reserved. The limit on threads bounds its total.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -21,6 +21,7 @@ const MAX_BYTES_PER_TEXT_BYTE: usize = 6;
 pub(super) struct Output<'a> {
     pub writer: ResponseWriter,
     pub streamer: Option<Box<Streamer<'a>>>,
+    pub work: Work,
     runtime: Runtime,
     reservation: Reservation,
     max_bytes: usize,
@@ -39,6 +40,7 @@ impl Output<'_> {
         Self {
             writer: endpoint.create_writer(),
             streamer: None,
+            work: Work::default(),
             runtime: database.runtime.clone(),
             reservation: database.account.create_reservation(),
             max_bytes,

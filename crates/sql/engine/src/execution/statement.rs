@@ -46,6 +46,9 @@ impl Execution<'_> {
             self.stream.transaction = Transaction::None;
         }
         let result = self.run_and_track(sql, kind, request);
+        if let Some(code) = result.as_ref().err().and_then(Failure::get_statement_code) {
+            self.output.work.record_error(code);
+        }
         match &result {
             Ok(()) => self.setup.record_statement(kind, sql, request.is_none()),
             // The statements behind a BEGIN that the node has given up must not autocommit.
@@ -246,6 +249,32 @@ pub(super) fn step_statement(
     request: Option<&Statement>,
 ) -> Result<(), Failure> {
     let initial_usage = connection.get_usage();
+    let result = write_rows(connection, output, sql, kind, request);
+    let usage = connection.get_usage();
+    let read_row_count = usage.read_row_count - initial_usage.read_row_count;
+    let written_row_count = usage.written_row_count - initial_usage.written_row_count;
+    output.work.read_row_count += read_row_count;
+    output.work.written_row_count += written_row_count;
+    if result.is_ok() && request.is_some() {
+        output.writer.end_statement(&StatementSummary {
+            affected_row_count: if kind.changes_rows() { connection.get_change_count() } else { 0 },
+            last_insert_rowid: (kind == StatementKind::Insert)
+                .then(|| connection.get_last_insert_rowid()),
+            read_row_count,
+            written_row_count,
+            duration: usage.time.saturating_sub(initial_usage.time),
+        });
+    }
+    result
+}
+
+fn write_rows(
+    connection: &Connection,
+    output: &mut Output,
+    sql: &str,
+    kind: StatementKind,
+    request: Option<&Statement>,
+) -> Result<(), Failure> {
     let preparation = if kind.is_cacheable() { Preparation::Cached } else { Preparation::Uncached };
     let mut statement = connection.prepare(sql, preparation)?;
     if let Some(request) = request {
@@ -280,17 +309,6 @@ pub(super) fn step_statement(
             connection.roll_back().map_err(convert_to_request_error)?;
         }
         return Err(failure);
-    }
-    if request.is_some() {
-        let usage = connection.get_usage();
-        output.writer.end_statement(&StatementSummary {
-            affected_row_count: if kind.changes_rows() { connection.get_change_count() } else { 0 },
-            last_insert_rowid: (kind == StatementKind::Insert)
-                .then(|| connection.get_last_insert_rowid()),
-            read_row_count: usage.read_row_count - initial_usage.read_row_count,
-            written_row_count: usage.written_row_count - initial_usage.written_row_count,
-            duration: usage.time.saturating_sub(initial_usage.time),
-        });
     }
     Ok(())
 }

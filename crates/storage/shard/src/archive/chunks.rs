@@ -19,9 +19,12 @@ pub(super) fn get_named_layers(change: &Change) -> &[LayerRef] {
         Change::Create { layers, .. }
         | Change::Replace { layers, .. }
         | Change::Undelete { layers, .. } => layers,
-        Change::Configure { .. } | Change::Delete | Change::Commit { .. } | Change::Unchanged => {
-            &[]
-        }
+        Change::Configure { .. }
+        | Change::Delete
+        | Change::Commit { .. }
+        | Change::Unchanged
+        | Change::Usage { .. }
+        | Change::Sync { .. } => &[],
     }
 }
 

@@ -147,8 +147,12 @@ impl Replay {
         let is_applicable = !is_late && has_packs && self.contents.find_conflict(&record).is_none();
         match record.change {
             Change::Unchanged => return Ok(()),
-            Change::Configure { .. } | Change::Delete if is_applicable => {}
-            Change::Configure { .. } => return Ok(()),
+            Change::Configure { .. }
+            | Change::Usage { .. }
+            | Change::Sync { .. }
+            | Change::Delete
+                if is_applicable => {}
+            Change::Configure { .. } | Change::Usage { .. } | Change::Sync { .. } => return Ok(()),
             Change::Create { .. } if is_applicable => drop(self.frozen_names.remove(&record.name)),
             _ if is_applicable && !self.frozen_names.contains(&record.name) => {}
             _ => {

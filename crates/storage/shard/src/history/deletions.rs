@@ -142,6 +142,7 @@ impl Shard {
         let (id, created_at_ms) = (metadata.id.get_successor(), metadata.created_at_ms);
         let change = Change::Undelete { settings, created_at_ms, page_size, page_count, layers };
         self.log_change(&mut state, name, id, change, receipt);
+        self.log_change(&mut state, name, id, Change::Usage { totals: metadata.usage }, None);
         Ok(state.get_database(name, id)?.get_view())
     }
 }

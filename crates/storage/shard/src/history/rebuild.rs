@@ -57,7 +57,13 @@ impl HistoryPoint {
     fn is_before_record(self, sequence: Sequence, record: &Record) -> bool {
         match (self, &record.change) {
             (Self::Record(end), _) => end <= sequence,
-            (Self::Time(_), Change::Configure { .. } | Change::Unchanged) => false,
+            (
+                Self::Time(_),
+                Change::Configure { .. }
+                | Change::Unchanged
+                | Change::Usage { .. }
+                | Change::Sync { .. },
+            ) => false,
             (Self::Time(time_ms), _) => time_ms < record.unix_time_ms,
         }
     }

@@ -1,0 +1,27 @@
+# Usage totals
+
+A platform must bill its tenants, and a tenant that kept four cores busy changed no counter. The totals must survive moves and the last node's drain,
+never count twice, and be listed for millions of databases, also deleted ones.
+
+## Where they are stored
+
+| Option | Result |
+|---|---|
+| In each commit's record | Misses reads and rollbacks, and enlarges the commit path |
+| Only in snapshots | A crash loses 40 s, and a move takes no snapshot |
+| One object of increments for each incarnation | No shard is touched by reads. But a listing must merge all of them, and something must fold them exactly once into a sorted structure: a second catalog |
+| **A record of totals for each used database, every 5 s** | Takeovers, moves, the catalog, listings, deletions and the archive carry it with no code of their own |
+
+The first three were rejected on paper. The price of the choice is that a database that is only read still changes its shard: one snapshot in a period, and a new catalog entry.
+The writes are bounded by shards and time, not by reads.
+
+The first version logged all databases at once, which made one batch. Two simulated scenarios then failed: the failure rule took each burst for a surge of the load, and so never found
+a slow node. Turns by shard still failed one seed of nine, since a node with few shards logged unevenly. The databases now take turns by their random ids.
+
+## Counting once
+
+The engine reports a request's work to its meter, and the node adds it to the shard only when the response may leave. An attempt that ends with `Moved` is dropped, since the next owner runs it again.
+That happens while the request still delays a move, and stopping a shard logs the rest under the same lock, so a grant covers it. A response from a receipt has no meter.
+`Describe` and listings log what is pending and wait for it. Otherwise a crash would lower a total that a billing job has seen, and the job would take that for a reset.
+
+CPU time is the thread's clock around the blocking job, at two system calls. The wall time of statements needs none, but would bill a tenant for page fetches and for its neighbours.
