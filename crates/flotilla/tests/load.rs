@@ -82,6 +82,19 @@ async fn overload_scenario_reports_heavy_and_light_databases_apart() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn scenarios_of_the_history_and_the_archive_report_their_figures() {
+    for (scenario, figure) in [
+        ("restores --restore-size 1MB --repeat 2", "max_restore_s"),
+        ("archive-outage --outage 1s", "catch_up_s"),
+        ("bucket-loss", "all_served_after_s"),
+    ] {
+        let arguments = format!("{scenario} --local 1 --node-flags=--shard-count=32");
+        let report = execute_load(&arguments, ["--binary", BINARY]).await;
+        assert!(report.violations.count == 0 && report.figures[figure] > 0.0, "{report}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn final_check_reports_each_damaged_database() {
     let cluster = Cluster::start(ClusterConfig::new_small(BINARY, 1)).await.unwrap();
     let client = cluster.get_client(0);

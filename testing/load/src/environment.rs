@@ -70,9 +70,8 @@ impl Environment {
 
     /// Returns that of the main store first.
     pub fn list_store_controls(&self) -> Vec<ControlClient> {
-        let log_stores = self.local_cluster.iter().flat_map(Cluster::get_log_stores);
-        let log_controls = log_stores.map(|store| store.process.control.clone());
-        self.get_store_control().into_iter().chain(log_controls).collect()
+        let further_controls = self.local_cluster.iter().flat_map(list_further_stores);
+        self.get_store_control().into_iter().chain(further_controls).collect()
     }
 
     /// Returns the stores whose bare PUTs are the floor of a commit.
@@ -122,6 +121,13 @@ impl Environment {
     }
 }
 
+/// Returns the log stores and the archive.
+pub fn list_further_stores(cluster: &Cluster) -> Vec<ControlClient> {
+    let log_stores =
+        cluster.get_log_stores().into_iter().map(|store| store.process.control.clone());
+    log_stores.chain(cluster.get_archive_process().map(|archive| archive.control.clone())).collect()
+}
+
 fn build_cluster_config(options: &ClusterOptions, node_count: u16) -> Result<ClusterConfig> {
     let binary = match &options.binary {
         Some(binary) => binary.clone(),
@@ -139,6 +145,7 @@ fn build_cluster_config(options: &ClusterOptions, node_count: u16) -> Result<Clu
         store_flags: build_flags(if options.three_zones { "slow" } else { &options.store_profile }),
         log_store_count: if options.three_zones { ZONE_COUNT } else { 0 },
         log_store_flags: build_flags(&options.store_profile),
+        has_archive: options.archive,
         node_cpu_lists: options.node_cpus.clone(),
         store_cpu_list: options.store_cpus.clone(),
         output_directory: options.output_directory.clone(),

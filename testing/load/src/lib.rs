@@ -123,7 +123,12 @@ async fn execute_phases(
             .into_iter()
             .for_each(|crash| report.violations.add_violation(crash));
     }
-    if options.run.phases.contains(&Phase::Verify) {
+    // A failed recovery leaves no node, and the check would wait for each database in turn.
+    let has_no_node = environment
+        .get_local_cluster()
+        .is_some_and(|cluster| cluster.get_started_nodes().is_empty());
+    if options.run.phases.contains(&Phase::Verify) && !(has_no_node && report.violations.count > 0)
+    {
         if let Some(cluster) = environment.get_local_cluster().filter(|_| options.run.verify_cold)
             && let Err(error) = environment.restart_with_empty_caches(cluster).await
         {

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use flotilla_testkit::{Cluster, ZONE_COUNT, wait_until};
 use flotilla_teststore::{Fault, FaultEffect};
 
+use crate::environment::list_further_stores;
 use crate::options::Options;
 
 const DEFAULT_LINK_DELAY: Duration = Duration::from_millis(3);
@@ -40,13 +41,9 @@ pub async fn limit_links(cluster: &Cluster, options: &Options) -> Result<()> {
 /// A node has one link to each store process.
 async fn add_to_all_links(cluster: &Cluster, effect: FaultEffect) -> Result<()> {
     cluster.add_fault_per_node(effect).await?;
-    for store in cluster.get_log_stores() {
+    for store in list_further_stores(cluster) {
         for node in cluster.get_nodes() {
-            store
-                .process
-                .control
-                .add_fault(Fault::new(effect).with_caller(&node.access_key_id))
-                .await?;
+            store.add_fault(Fault::new(effect).with_caller(&node.access_key_id)).await?;
         }
     }
     Ok(())

@@ -42,6 +42,9 @@ pub struct ClusterOptions {
     /// With --local: three zones, each with a log store of --store-profile, and a main store of 40-60 ms
     #[arg(long, requires = "local")]
     pub three_zones: bool,
+    /// With --local: give the nodes an archive, in a further store process
+    #[arg(long, requires = "local")]
+    pub archive: bool,
     /// With --local: the probability that a store request stalls [default: the profile's]
     #[arg(long, value_name = "P")]
     pub stall_probability: Option<f64>,

@@ -1,4 +1,6 @@
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +16,7 @@ use crate::{
     StoreProcess, Subnet, wait_until,
 };
 
+const BUCKET: &str = "flotilla";
 const STORE_LOG_NAME: &str = "store.log";
 const PRINTED_LOG_LINE_COUNT: usize = 60;
 /// The permitted deviation of a node's shard count from the mean.
@@ -27,6 +30,7 @@ pub struct Cluster {
     nodes: Mutex<Vec<Arc<Node>>>,
     network: Option<PeerNetwork>,
     store: Option<StoreProcess>,
+    archive: Option<StoreProcess>,
     log_stores: Arc<Mutex<Vec<Arc<LogStore>>>>,
     /// The replaced ones keep running.
     all_log_stores: Mutex<Vec<Arc<LogStore>>>,
@@ -67,6 +71,7 @@ impl Cluster {
             config,
             nodes: Mutex::default(),
             store: None,
+            archive: None,
             log_stores: Arc::default(),
             all_log_stores: Mutex::default(),
             directory,
@@ -79,6 +84,14 @@ impl Cluster {
             let store = StoreProcess::new(config, address, &config.store_flags, &log_path);
             store.start().await.inspect_err(|_| cluster.print_logs())?;
             cluster.store = Some(store);
+        }
+        if cluster.config.has_archive {
+            let (config, address) = (&cluster.config, cluster.subnet.get_archive_address());
+            let log_path = cluster.directory.join("archive.log");
+            let archive = StoreProcess::new(config, address, &config.store_flags, &log_path);
+            archive.start().await?;
+            cluster.archive = Some(archive);
+            cluster.config.node_flags.extend(["--archive".to_owned(), format_store_url(address)]);
         }
         for zone in 0..cluster.config.log_store_count {
             cluster.replace_log_store(zone).await?;
@@ -153,14 +166,32 @@ impl Cluster {
     pub fn get_store_endpoint(&self, caller_name: &str) -> S3Endpoint {
         self.config.external_store.clone().unwrap_or_else(|| S3Endpoint {
             url: format!("http://{}", self.subnet.get_store_address()),
-            bucket: "flotilla".to_owned(),
+            bucket: BUCKET.to_owned(),
             access_key_id: caller_name.to_owned(),
             secret_access_key: "test-store-secret".to_owned(),
         })
     }
 
     pub fn get_store(&self) -> &ControlClient {
-        &self.store.as_ref().expect("ClusterConfig::external_store must be None").control
+        &self.get_store_process().control
+    }
+
+    pub fn get_store_process(&self) -> &StoreProcess {
+        self.store.as_ref().expect("ClusterConfig::external_store must be None")
+    }
+
+    pub fn get_archive_process(&self) -> Option<&StoreProcess> {
+        self.archive.as_ref()
+    }
+
+    /// Returns the `flotilla restore` that rebuilds the main store's prefix from the archive.
+    pub fn build_recovery_command(&self) -> Command {
+        let (archive, store) = (self.subnet.get_archive_address(), self.subnet.get_store_address());
+        let mut command = Command::new(&self.config.binary);
+        command.args(["restore", "--json", "--from", &format_store_url(archive)]);
+        command.args(["--store", &format_store_url(store)]);
+        self.get_store_endpoint("recovery").configure_command(&mut command);
+        command
     }
 
     /// Adds a separate store fault for the requests of each node. Other callers are not affected.
@@ -295,6 +326,10 @@ impl Cluster {
             eprintln!("---- {} ----\n{}", path.display(), last_lines.join("\n"));
         }
     }
+}
+
+fn format_store_url(address: SocketAddr) -> String {
+    format!("s3://{BUCKET}/{STORE_PREFIX}?endpoint=http://{address}")
 }
 
 impl Drop for Cluster {

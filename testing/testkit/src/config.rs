@@ -1,4 +1,5 @@
 use std::path::PathBuf;
+use std::process::Command;
 
 /// The admin token of every local cluster.
 pub const ADMIN_TOKEN: &str = "local-test-cluster-admin-token";
@@ -10,6 +11,23 @@ pub struct S3Endpoint {
     pub bucket: String,
     pub access_key_id: String,
     pub secret_access_key: String,
+}
+
+impl S3Endpoint {
+    /// The caller's settings must never redirect a test to a real bucket, so it removes those.
+    pub(crate) fn configure_command(&self, command: &mut Command) {
+        for (name, _) in std::env::vars_os() {
+            let bytes = name.as_encoded_bytes();
+            if bytes.starts_with(b"AWS_") || bytes.starts_with(b"FLOTILLA_ARCHIVE_") {
+                command.env_remove(name);
+            }
+        }
+        command
+            .env("AWS_ENDPOINT_URL", &self.url)
+            .env("AWS_REGION", "us-east-1")
+            .env("AWS_ACCESS_KEY_ID", &self.access_key_id)
+            .env("AWS_SECRET_ACCESS_KEY", &self.secret_access_key);
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -28,6 +46,8 @@ pub struct ClusterConfig {
     pub log_store_count: usize,
     /// Their arguments, in place of `store_flags`.
     pub log_store_flags: Vec<String>,
+    /// Gives the nodes an `--archive` in a test store of its own, with `store_flags`.
+    pub has_archive: bool,
     /// Replaces the test store.
     pub external_store: Option<S3Endpoint>,
     /// Routes peer connections through proxies in this process, which `PeerNetwork` can cut.
@@ -51,6 +71,7 @@ impl ClusterConfig {
             store_flags: Vec::new(),
             log_store_count: 0,
             log_store_flags: Vec::new(),
+            has_archive: false,
             external_store: None,
             has_peer_proxies: false,
             node_cpu_lists: Vec::new(),

@@ -67,17 +67,8 @@ impl Node {
             .arg("--cache-dir")
             .arg(&cache_directory)
             .args(&config.node_flags);
-        // The caller's AWS settings must never redirect a test to a real bucket.
-        for (name, _) in std::env::vars_os() {
-            if name.as_encoded_bytes().starts_with(b"AWS_") {
-                command.env_remove(name);
-            }
-        }
+        store.configure_command(&mut command);
         command
-            .env("AWS_ENDPOINT_URL", &store.url)
-            .env("AWS_REGION", "us-east-1")
-            .env("AWS_ACCESS_KEY_ID", &store.access_key_id)
-            .env("AWS_SECRET_ACCESS_KEY", &store.secret_access_key)
             .env("FLOTILLA_ADMIN_TOKEN", ADMIN_TOKEN)
             .envs(config.node_environment.iter().cloned());
         Self {

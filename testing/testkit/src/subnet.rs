@@ -9,6 +9,7 @@ pub(crate) const PROXY_PORT: u16 = 21082;
 const STORE_PORT: u16 = 21083;
 const RESERVATION_PORT: u16 = 21084;
 const FIRST_LOG_STORE_PORT: u16 = 21085;
+const ARCHIVE_PORT: u16 = 21079;
 const STORE_HOST: u8 = 254;
 const MAX_RESERVATION_ATTEMPTS: usize = 100;
 
@@ -33,6 +34,10 @@ impl Subnet {
 
     pub fn get_store_address(&self) -> SocketAddr {
         (self.get_host_ip(STORE_HOST), STORE_PORT).into()
+    }
+
+    pub(crate) fn get_archive_address(&self) -> SocketAddr {
+        (self.get_host_ip(STORE_HOST), ARCHIVE_PORT).into()
     }
 
     pub(crate) fn get_log_store_address(&self, number: usize) -> SocketAddr {

@@ -70,6 +70,9 @@ pub struct Ledger {
     pub acknowledged_commit_count: u64,
     /// The names of the indexes that acknowledged migrations have created.
     pub added_indexes: Vec<String>,
+    /// Makes the outcome of each further acknowledged commit unknown, as before the loss of the main bucket.
+    #[serde(skip)]
+    pub may_lose_commits: bool,
 }
 
 impl Ledger {
@@ -81,6 +84,7 @@ impl Ledger {
             unknown_commits: Vec::new(),
             acknowledged_commit_count: 0,
             added_indexes: Vec::new(),
+            may_lose_commits: false,
         }
     }
 
@@ -143,6 +147,10 @@ impl Ledger {
     }
 
     pub fn finish_commit(&mut self, commit: Commit, effect: Effect) {
+        let effect = match effect {
+            Effect::Applied if self.may_lose_commits => Effect::Unknown,
+            effect => effect,
+        };
         for row in commit.inserted_rows.clone() {
             self.rows[row as usize].insert_effect = effect;
         }

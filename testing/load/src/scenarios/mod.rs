@@ -1,6 +1,7 @@
 //! What happens beside the standard workload.
 
 mod aged;
+mod archive;
 mod closed_loop;
 mod cold;
 mod degraded_node;
@@ -13,6 +14,7 @@ mod long_tail;
 mod memory_pressure;
 mod misbehaving;
 mod overload;
+mod restores;
 mod rolling_restart;
 mod takeover;
 
@@ -66,6 +68,12 @@ pub enum Scenario {
     RollingRestart(rolling_restart::RollingRestart),
     /// Kills, returns, restarts, a store outage and twice the load, in one continuing load
     Faults(faults::Faults),
+    /// Restore one busy database in place, to several times
+    Restores(restores::Restores),
+    /// No request to the archive gets a response for some time
+    ArchiveOutage(archive::ArchiveOutage),
+    /// Destroy the nodes and the main bucket under load, and rebuild the cluster from its archive
+    BucketLoss,
     /// First queries on uncached databases
     ColdQuery(cold::ColdQuery),
     /// A burst of commits to uncached databases
@@ -96,6 +104,13 @@ impl Scenario {
         }
         if let Self::ClosedLoop(_) = self {
             closed_loop::ClosedLoop::adjust_options(options);
+        }
+        if matches!(self, Self::ArchiveOutage(_) | Self::BucketLoss) {
+            ensure!(
+                options.cluster.local.is_some() && !options.cluster.three_zones,
+                "this scenario needs --local, without --three-zones"
+            );
+            options.cluster.archive = true;
         }
         let workload = &mut options.workload;
         if self.is_update_only() && workload.large_databases == 0 && workload.import_concurrency > 0
@@ -140,7 +155,14 @@ impl Scenario {
 
     /// Otherwise `--duration` is the time before the first fault.
     pub fn has_fixed_duration(&self) -> bool {
-        !matches!(self, Self::Takeover(_) | Self::RollingRestart(_) | Self::Faults(_))
+        !matches!(
+            self,
+            Self::Takeover(_)
+                | Self::RollingRestart(_)
+                | Self::Faults(_)
+                | Self::Restores(_)
+                | Self::ArchiveOutage(_)
+        )
     }
 
     pub fn is_update_only(&self) -> bool {
@@ -191,6 +213,12 @@ impl Scenario {
         client: &Client,
         dataset: &Dataset,
     ) -> Result<()> {
+        if let Self::Restores(scenario) = self {
+            scenario.create_database(environment).await?;
+        }
+        if let Some(cluster) = environment.get_local_cluster().filter(|_| options.cluster.archive) {
+            archive::wait_until_archived(cluster).await?;
+        }
         let needs_empty_caches =
             matches!(self, Self::ColdQuery(_) | Self::ColdBurst(_) | Self::LongTail(_));
         let restarted_cluster = environment.get_local_cluster().filter(|_| needs_empty_caches);
@@ -221,6 +249,9 @@ impl Scenario {
             Self::Aged(scenario) => return scenario.execute(run, &workers[0]).await,
             Self::LongTail(scenario) => return scenario.execute(run).await,
             Self::ClosedLoop(scenario) => return scenario.execute(run, workers).await,
+            Self::Restores(scenario) => return scenario.execute(run).await,
+            Self::ArchiveOutage(scenario) => return scenario.execute(run, environment).await,
+            Self::BucketLoss => return archive::destroy_and_recover(run, environment).await,
             _ => {}
         }
         // The first and last quarters show the workload without the interference.
@@ -233,9 +264,17 @@ impl Scenario {
             | Self::DegradedNode(_)
             | Self::Aged(_)
             | Self::ClosedLoop(_)
+            | Self::Restores(_)
+            | Self::ArchiveOutage(_)
+            | Self::BucketLoss
             | Self::LongTail(_) => {
                 run.sleep_until(run.duration).await;
-                return Ok(Box::new(|_, _| {}));
+                let is_update_only = run.is_update_only;
+                return Ok(Box::new(move |_, report| {
+                    if is_update_only {
+                        add_stored_peaks(report)
+                    }
+                }));
             }
             Self::Takeover(scenario) => return scenario.execute(run, environment).await,
             Self::RollingRestart(scenario) => return scenario.execute(run, environment).await,
@@ -258,6 +297,15 @@ impl Scenario {
             analyze_interference(samples, report, window);
             cold::add_fetch_ratio(report);
         }))
+    }
+}
+
+/// Reports the most stored bytes in each quarter of the run, over all stores.
+fn add_stored_peaks(report: &mut Report) {
+    for sample in &report.resources.samples {
+        let quarter = ((sample.time_s / report.duration_s * 4.0) as u32 + 1).min(4);
+        let peak_mb = report.figures.entry(format!("stored_mb_quarter_{quarter}")).or_default();
+        *peak_mb = peak_mb.max(sample.stored_bytes.unwrap_or(0) as f64 / 1e6);
     }
 }
 
