@@ -61,7 +61,30 @@ One run, with a debug build on a machine whose load average was about 100, and t
 
 ## A fork and its deleted parent
 
-A recovery can apply a deletion whose preceding fork, in another shard, still lacks its packs. Omitting the deletions after the archive's complete time, and starting from the last base
-without one, fixed the directed test but lost commits in seed 23 of `archive-under-faults`, so it was not kept. There the complete time had gone back from 30.3 s to 4.1 s after the nodes
-were killed, perhaps by a late write of an old progress report. The earlier base then lay before a gap, and the omitted deletion had been followed by further records of that name.
-A next attempt needs a complete time that never decreases, must apply a deletion as soon as its name has a later record, and must use the last base if the earlier one meets a gap.
+A recovery could apply a deletion whose preceding fork, in another shard, still lacked its packs.
+
+| Option | Verdict |
+|---|---|
+| Recover to the complete time by default | Consistent across shards, but one import of 10 GB would cost every database minutes of commits. `--timestamp` does it |
+| Omit the deletions after the complete time, starting from the last base without one | Lost commits in seed 23 of `archive-under-faults`: that base lay before a gap, and the name had later records |
+| **Fold the latest state, and then add the databases that were deleted after the complete time** | Chosen. Each is replayed from the last base before its deletion, and only if its name is free. So it only adds, and a wrong complete time loses nothing |
+
+A deletion that a base has passed is known only from the history, so this needs a retention above 0.
+
+## A complete time that went backwards
+
+In 4 of 100 seeds the complete time fell after the nodes were killed, in seed 23 from 30.7 s to 4.1 s. A delayed attempt at an old progress report had replaced the later ones. Reports are now conditional writes.
+
+## Gaps that were none
+
+A recovery to a time reported a gap unless it had seen a later record, which an idle shard may lack: its next record can be in a base before it is in a chunk, or be the first one lost to an outage.
+Each base now says until when the chunks were complete. An owner that claims the shard during an outage does not know that, and the recovery still reports a gap.
+
+## An emptied archive
+
+A node notices that its report or the timeline is gone. Each shard then writes its chunks from the checkpoint on, lists its packs, and writes a base. Its complete time counts only from that round.
+The deletion may still be in progress and take the new objects too, so the refill is repeated after 1, 2, 4 and more snapshot periods. `emptied-archive` deletes in a random order, over up to two minutes.
+
+## Token generations
+
+A generation was at least the Unix time in seconds, and several revocations in a second put it ahead of the clock. A revocation after a recovery could then reuse it. It now counts milliseconds, in 64 bits. The stored varint did not change.

@@ -82,8 +82,32 @@ Restores in place through HTTP, on two nodes with a debug build and the test sto
 
 In the simulator's `long-history`, each of 50 exports from over 1,500 steps takes less than 1 s.
 
+## Blobs of replaced log buckets
+
+With three zones a blob is in two or three log buckets, and the history needs it for a day. After the loss and replacement of each bucket in turn, 3 of 3 seeds of `history-after-bucket-replacements` lacked a blob or waited for a dead bucket.
+
+| Option | Verdict |
+|---|---|
+| Copy each blob to the main bucket when its segment retires | Needs no trigger, but downloads and uploads every large commit once more, on the links that commits use. Not built |
+| Copy to the new log bucket | The node record names the old buckets, so each reader would need a second set. Not built |
+| **Copy to the main bucket once a bucket of a sealed log is retired** | Chosen. It costs nothing until a replacement. A reader asks the main bucket before the retired buckets, which may never answer |
+
+## Verification
+
+`verify --history DURATION` reads each step, layer, segment and blob of that time once, and compares the records that it found with those that the steps name. That also finds the loss of a whole log, which no object refers to any more.
+Replaying each step as a restore does would read each segment's index once for each shard. It needs the duration because the bucket does not record the retention, and an expired object looks like a lost one.
+It does not read the layers that only a record names, such as those of an import that was deleted before the next snapshot.
+
+## The checker's record
+
+The first simulator check compared a restore with the same client's earlier exports, so a wrong export would have passed. Now `check_earlier_state` also reads restored and recovered copies of the checked workload's databases:
+each must be a prefix of the list, with every entry that any client had received before the time, and with no write that was sent after it. The random fault tests on processes end with the same check.
+
+## Text encoding
+
+An open connection with temporary tables cannot follow a change of the encoding, and failed with status 500. A restore now refuses another encoding, like another page size.
+
 ## Limits
 
-- `verify` does not read the history.
 - A listing of deleted databases reads all of a shard's events for each page.
 - A restore reads all records of its shard in the step, with their blobs, since only a whole record shows its database.

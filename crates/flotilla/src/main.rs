@@ -30,7 +30,7 @@ enum Command {
     /// Export a database from the bucket or an archive alone, without a node
     Export(commands::BucketExportArguments),
     /// Check the references and checksums of a bucket or an archive, without a node
-    Verify(commands::BucketArguments),
+    Verify(commands::VerifyArguments),
     /// List the databases in a bucket or an archive, without a node
     List(commands::BucketArguments),
     /// Rebuild a cluster from its archive, in a new prefix

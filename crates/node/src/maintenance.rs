@@ -1,13 +1,14 @@
 //! Slow background work that belongs to no shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::IncarnationId;
 use flotilla_format::keys::{LOG_HISTORY_PREFIX, format_heartbeat_key, parse_key_id};
-use flotilla_log::LogExpiry;
+use flotilla_log::{LogExpiry, copy_blobs_to_main_bucket};
 use flotilla_shard::collect_sealed_log;
+use flotilla_store::read_registry;
 
 use crate::Node;
 
@@ -51,20 +52,47 @@ impl Node {
         }
     }
 
-    /// Deletes the expired segments of the logs, live or sealed, for which this node has the first rank.
+    /// Returns the logs with a history, live or sealed, for which this node has the first rank.
+    async fn list_log_histories(&self) -> Vec<IncarnationId> {
+        let entries = self.context.checkpoint_store.list(LOG_HISTORY_PREFIX).await;
+        let ids = entries.iter().filter_map(|entry| parse_key_id(&entry.key));
+        let view = self.cluster.get_view();
+        ids.filter(|id| view.is_within_rank(self.incarnation, *id, 0)).map(IncarnationId).collect()
+    }
+
+    /// Keeps the histories independent of the log buckets that were retired before this node started.
+    pub(crate) async fn copy_blobs_of_retired_buckets(self: Arc<Self>) {
+        let store = &self.context.checkpoint_store;
+        let registry = read_registry(store).await.ok().flatten();
+        if registry.is_none_or(|registry| registry.value.retired.is_empty()) {
+            return;
+        }
+        let mut finished_targets = BTreeSet::new();
+        loop {
+            self.runtime.sleep_with_jitter(self.config.snapshot_period / 2).await;
+            let targets = self.list_log_histories().await;
+            finished_targets.retain(|target| targets.contains(target));
+            for target in targets {
+                if finished_targets.contains(&target) {
+                    continue;
+                }
+                match copy_blobs_to_main_bucket(store, target).await {
+                    Ok(is_finished) => finished_targets.extend(is_finished.then_some(target)),
+                    Err(error) => {
+                        tracing::error!(%target, %error, "cannot copy the blobs of a log")
+                    }
+                }
+            }
+        }
+    }
+
     pub(crate) async fn expire_log_histories(self: Arc<Self>) {
         let (store, config) = (&self.context.checkpoint_store, &self.context.config);
         let mut expiries = BTreeMap::<IncarnationId, LogExpiry>::new();
         self.runtime.sleep_with_jitter(config.snapshot_period).await;
         loop {
-            let entries = store.list(LOG_HISTORY_PREFIX).await;
             let mut previous_expiries = std::mem::take(&mut expiries);
-            for target in
-                entries.iter().filter_map(|entry| parse_key_id(&entry.key)).map(IncarnationId)
-            {
-                if !self.cluster.get_view().is_within_rank(self.incarnation, target.0, 0) {
-                    continue;
-                }
+            for target in self.list_log_histories().await {
                 let expiry = expiries
                     .entry(target)
                     .or_insert(previous_expiries.remove(&target).unwrap_or_default());

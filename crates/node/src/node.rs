@@ -140,6 +140,9 @@ impl Node {
         runtime.spawn(Pool::Foreground, node.balancer.clone().shed_shards(node.clone()));
         runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
         runtime.spawn(Pool::Background, node.clone().expire_log_histories());
+        if node.context.config.has_history() && node.context.store.get_log_buckets().is_some() {
+            runtime.spawn(Pool::Background, node.clone().copy_blobs_of_retired_buckets());
+        }
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
         if node.config.has_standbys {
             runtime.spawn(Pool::Background, node.clone().update_standbys());

@@ -11,7 +11,7 @@ mod history;
 mod report;
 mod workload;
 
-pub use check::check_history;
+pub use check::{EARLIER_STATE_SQL, check_earlier_state, check_history};
 pub use client::{Action, Client, Request, Response};
 pub use history::{
     Anomaly, Entry, History, Observation, Operation, OperationKind, Outcome, Timestamp, Transaction,

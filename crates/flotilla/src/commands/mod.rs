@@ -21,8 +21,8 @@ use anyhow::{Result, bail};
 
 use api::ApiArguments;
 pub use bucket::{
-    BucketArguments, BucketExportArguments, RecoveryArguments, RepairArguments, export_from_bucket,
-    list_bucket, recover_cluster, repair_bucket, verify_bucket,
+    BucketArguments, BucketExportArguments, RecoveryArguments, RepairArguments, VerifyArguments,
+    export_from_bucket, list_bucket, recover_cluster, repair_bucket, verify_bucket,
 };
 pub use exit::{EXIT_CODE_HELP, report_error};
 

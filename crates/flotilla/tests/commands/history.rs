@@ -145,10 +145,12 @@ async fn restore_takes_a_file_a_dump_or_another_database() {
     harness.run_command("db check").await.expect_success();
 
     harness.create_file("wide.db", "PRAGMA page_size = 8192; CREATE TABLE t (a)");
+    harness.create_file("utf16.db", "PRAGMA encoding = 'UTF-16le'; CREATE TABLE t (a)");
     std::fs::write(harness.get_path("broken.sql"), "CREATE TABLE t (a); INSERT INTO").unwrap();
     harness.run_command("db config shop --max-size 1MiB").await.expect_success();
     for (arguments, message) in [
         ("shop --file wide.db", "PRAGMA page_size = 4096"),
+        ("shop --file utf16.db", "text encoding"),
         ("shop --file broken.sql", "TRANSFER_INVALID"),
         ("shop --source other", "size limit"),
         ("shop --source shop", "needs a timestamp"),

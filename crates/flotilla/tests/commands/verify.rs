@@ -1,6 +1,7 @@
-//! Damage to the objects that no claim reads: batches of a log that is not sealed, and receipt files.
+//! Damage to the objects that no claim reads: batches of a log that is not sealed, receipt files, and the history.
 
-use flotilla_testkit::build_pipeline;
+use anyhow::ensure;
+use flotilla_testkit::{build_pipeline, wait_until};
 
 use crate::damage_fixture::{Fixture, LATE_UPLOAD_TIME, NEIGHBOUR, VICTIM, flip_last_byte};
 
@@ -79,4 +80,46 @@ async fn damaged_receipt_file_is_named_and_affects_only_its_own_keys() {
         check_damage(b"FLOTRCPT", Some(flip_last_byte), false),
         check_damage(b"FLOTRIDX", None, false),
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_finds_damage_of_objects_that_only_the_history_needs() {
+    let fixture = Fixture::start_with_snapshots("50ms", "200ms").await;
+    let (harness, name) = (&fixture.harness, &fixture.names[VICTIM]);
+    let client = harness.cluster.get_client(0);
+    let command = "verify --store STORE --history 1h";
+    for _ in 0..4 {
+        client.execute_sql(name, &["INSERT INTO t VALUES (randomblob(100000))"]).await.unwrap();
+        // A revocation waits for a snapshot.
+        harness.run_command(&format!("token revoke {name}")).await.expect_success();
+        harness.run_command(command).await.expect_success();
+    }
+    let mut old_keys = Vec::new();
+    for directory in ["blobs", "segments", "layers"] {
+        old_keys.push(fixture.list_keys(directory).await);
+    }
+    for name in &fixture.names {
+        client.delete_database(name).await.unwrap();
+    }
+    assert!(harness.cluster.get_node(0).terminate().await.unwrap().success());
+    fixture.start_node().await;
+    let is_collected = async || {
+        ensure!(fixture.list_keys("heartbeats").await.len() == 1, "the first log is not collected");
+        Ok(())
+    };
+    wait_until("the first log is collected", is_collected).await.unwrap();
+    fixture.kill_node().await;
+    for keys in old_keys {
+        // A hedged upload can leave a copy that nothing needs, so each object of the kind is damaged.
+        let flip_byte = |bytes: &mut Vec<u8>| bytes[20] ^= 1;
+        fixture.overwrite_objects(&keys, flip_byte).await;
+        harness.run_command("verify --store STORE").await.expect_success();
+        let output = harness.run_command(command).await.expect_failure(4, "is damaged");
+        assert!(keys.iter().any(|key| output.contains(key)), "{keys:?}: {output}");
+        fixture.overwrite_objects(&keys, flip_byte).await;
+    }
+    harness.run_command(command).await.expect_success();
+    fixture.delete_objects(&fixture.list_keys("log-histories").await).await;
+    let output = harness.run_command(command).await.expect_failure(4, "is damaged");
+    assert!(output.contains("lacks record"), "{output}");
 }

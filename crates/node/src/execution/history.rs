@@ -284,6 +284,10 @@ impl Execution {
             Err(HistoryError::Absent) => {
                 Err(create_range_error(format!("database {name} was deleted at that time")))
             }
+            Err(HistoryError::OtherEncoding) => Err(report_bad_request(format!(
+                "the source has another text encoding than database {name}: import it under a new name"
+            ))
+            .into()),
             Err(HistoryError::Incomplete(cause)) => Err(self
                 .report_page_failure(format!(
                     "the history of database {name} is incomplete: {cause}"

@@ -573,7 +573,7 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
             manifest: create_manifest(),
             unused_packs: vec![PACK],
             deletions: create_history().1.deletions,
-            chunk_end: flotilla_format::archive::ChunkEnd { sequence: Sequence(9), time_ms: 1000 },
+            chunk_end: ChunkEnd { sequence: Sequence(9), time_ms: 1000 },
         },
     );
     check_golden_file(

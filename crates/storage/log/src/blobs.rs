@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
 use crate::Log;
-use crate::copies::read_log_object;
+use crate::copies::{LogObjectKind, read_log_object};
 use crate::quorum::{BucketSet, Member};
 use crate::salvage::find_restored_payload;
 
@@ -75,14 +75,7 @@ pub async fn read_record_bytes(store: &Store, payload: &Payload) -> Result<Bytes
                 let read_copy = |Member { store, .. }| async move {
                     store.read_large_value::<BlobPart>(key, part_size).await.map(|part| part.0)
                 };
-                read_log_object(
-                    store,
-                    blob.incarnation,
-                    key,
-                    BucketSet::into_blob_buckets,
-                    read_copy,
-                )
-                .await
+                read_log_object(store, blob.incarnation, key, LogObjectKind::Blob, read_copy).await
             });
             Ok(try_join_all(parts).await?.concat().into())
         }

@@ -102,16 +102,26 @@ impl BucketSet {
     }
 }
 
-/// Reads a slot or a blob of `incarnation`. `select_buckets` maps the buckets of a log to those that hold the object.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LogObjectKind {
+    Slot,
+    Blob,
+}
+
+/// Reads a slot or a blob of `incarnation`.
 ///
 /// Nearly all logs are in this process's own buckets, so only a miss there reads the node record.
 pub(crate) async fn read_log_object<T, F: Future<Output = Result<T, ObjectError>>>(
     store: &Store,
     incarnation: IncarnationId,
     key: &str,
-    select_buckets: fn(BucketSet) -> BucketSet,
+    kind: LogObjectKind,
     read_copy: impl Fn(Member) -> F,
 ) -> Result<T, ObjectError> {
+    let select_buckets = |buckets: BucketSet| match kind {
+        LogObjectKind::Slot => buckets,
+        LogObjectKind::Blob => buckets.into_blob_buckets(),
+    };
     let own_buckets = select_buckets(BucketSet::from_current(store));
     let error = match own_buckets.read_any_copy(key, None, &read_copy).await {
         Ok(copy) => return Ok(copy),
@@ -121,8 +131,15 @@ pub(crate) async fn read_log_object<T, F: Future<Output = Result<T, ObjectError>
         return Err(error);
     };
     let buckets = select_buckets(BucketSet::open(store, &record.value.log_buckets).await);
-    match buckets.ids == own_buckets.ids {
-        true => Err(error),
-        false => buckets.read_any_copy(key, None, &read_copy).await,
+    if buckets.ids == own_buckets.ids {
+        return Err(error);
     }
+    // `copy_blobs_to_main_bucket` may have copied it, and retired buckets may never answer.
+    if kind == LogObjectKind::Blob
+        && !buckets.is_main_bucket()
+        && let Ok(copy) = read_copy(Member { store: store.clone(), bucket: None }).await
+    {
+        return Ok(copy);
+    }
+    buckets.read_any_copy(key, None, &read_copy).await
 }

@@ -28,8 +28,8 @@ mod uploads;
 pub use blobs::{get_max_record_bytes, read_record_bytes};
 pub use confirmation::ConfirmationTicket;
 pub use history::{
-    HistoryCursor, HistorySearch, LogExpiry, UnreadableObject, read_retained_entries,
-    retire_sealed_segments,
+    HistoryCursor, HistorySearch, LogExpiry, UnreadableObject, copy_blobs_to_main_bucket,
+    list_retired_segments, read_retained_entries, retire_sealed_segments,
 };
 pub use incarnations::{list_incarnations, seal_all_logs};
 pub use log::{Log, LogConfig};

@@ -11,7 +11,7 @@ use flotilla_store::{ObjectEntry, ObjectError, Store};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::copies::read_log_object;
+use crate::copies::{LogObjectKind, read_log_object};
 use crate::quorum::{BucketSet, Member};
 
 const MAX_CONCURRENT_READS: usize = 96;
@@ -127,7 +127,7 @@ pub(crate) async fn read_part_with<F: Future<Output = Result<Bytes, ObjectError>
             entries.map_err(|error| ObjectError::Unreadable(key.clone(), error))
         }
     };
-    read_log_object(store, incarnation, key, std::convert::identity, read_copy).await
+    read_log_object(store, incarnation, key, LogObjectKind::Slot, read_copy).await
 }
 
 /// Returns the entries of `part`, from any bucket of the log of `incarnation`.

@@ -23,6 +23,7 @@ use crate::catalog::LoadedCatalog;
 pub use crate::catalog::NameRange;
 pub use crate::collection::find_outdated_manifests;
 use crate::collection::has_manifest;
+pub use crate::history::create_step_search;
 pub use crate::receipts::verify_receipt_files;
 use crate::watermark::{StoredWatermark, check_version};
 

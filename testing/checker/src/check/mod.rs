@@ -1,5 +1,6 @@
 //! The check of a history, one database at a time.
 
+mod earlier_state;
 mod lifecycle;
 mod real_time;
 mod timeline;
@@ -8,6 +9,7 @@ mod transactions;
 use std::collections::BTreeMap;
 use std::fmt;
 
+pub use self::earlier_state::{EARLIER_STATE_SQL, check_earlier_state};
 use crate::{History, Operation, OperationKind, Outcome, Report, Rule};
 
 /// Adds the violations of one database to a report.

@@ -64,6 +64,8 @@ pub enum Scenario {
     ArchiveUnderFaults,
     /// An outage of the archive, and then the loss of the main bucket under load.
     BucketLoss,
+    /// Each log bucket is lost and replaced within the retention.
+    HistoryAfterBucketReplacements,
     /// A progress report reaches the archive after later ones.
     LateProgressReport,
     /// A recovery to a time before the last base, whose records are in no chunk yet.
@@ -485,6 +487,9 @@ impl Scenario {
             Self::LongHistory => history::run_long_history().await,
             Self::ArchiveUnderFaults => history::archive::run_archive_under_faults().await,
             Self::BucketLoss => history::archive::run_bucket_loss().await,
+            Self::HistoryAfterBucketReplacements => {
+                history::run_history_after_bucket_replacements().await
+            }
             Self::LateProgressReport => history::archive_rules::run_late_progress_report().await,
             Self::BaseAheadOfChunks => history::archive_rules::run_base_ahead_of_chunks().await,
             Self::EmptiedArchive => history::archive_rules::run_emptied_archive().await,

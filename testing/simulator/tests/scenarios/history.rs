@@ -6,7 +6,13 @@ use crate::assert_seeds_pass;
 fn earlier_states_equal_the_recorded_ones_under_random_faults() {
     for scenario in [Scenario::RestoresUnderFaults, Scenario::RestoresUnderZoneFaults] {
         let summary = assert_seeds_pass(scenario, 150);
-        for event in ["history.equal", "history.expired", "history.restore", "history.undelete"] {
+        for event in [
+            "history.checked",
+            "history.equal",
+            "history.expired",
+            "history.restore",
+            "history.undelete",
+        ] {
             let seed_count = summary.coverage.get_count(event);
             assert!(seed_count >= 30, "{event} occurred only {seed_count} times in {scenario:?}");
         }
@@ -32,6 +38,11 @@ fn cluster_is_recovered_from_an_archive_that_was_written_under_random_faults() {
 #[test]
 fn archive_outage_delays_no_commit_and_bucket_loss_loses_at_most_ten_seconds() {
     assert_seeds_pass(Scenario::BucketLoss, 4);
+}
+
+#[test]
+fn history_survives_the_replacement_of_each_log_bucket() {
+    assert_seeds_pass(Scenario::HistoryAfterBucketReplacements, 6);
 }
 
 #[test]

@@ -70,7 +70,7 @@ impl Bucket {
         self.read_layer_range(shard, layer, 0..layer.length as usize, decode_layer).await
     }
 
-    async fn read_layer_range<T: Send + 'static>(
+    pub async fn read_layer_range<T: Send + 'static>(
         &self,
         shard: ShardId,
         layer: LayerRef,

@@ -4,6 +4,7 @@ mod archive;
 mod changes;
 mod download;
 mod export;
+mod history;
 mod layers;
 mod list;
 mod log_stores;
@@ -31,7 +32,7 @@ pub use export::{BucketExportArguments, export_from_bucket};
 pub use list::list_bucket;
 pub use recovery::{RecoveryArguments, recover_cluster};
 pub use repair::{RepairArguments, repair_bucket};
-pub use verify::verify_bucket;
+pub use verify::{VerifyArguments, verify_bucket};
 
 use self::log_stores::open_log_stores;
 use super::exit::Failure;

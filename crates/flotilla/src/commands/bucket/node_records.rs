@@ -2,8 +2,8 @@
 
 use flotilla_format::keys::{format_node_key, format_segment_key, format_slot_key};
 use flotilla_format::{
-    BatchSummary, IncarnationId, NodeRecord, NodeStatus, Section, SegmentIndex, SegmentRef,
-    SlotContent, StoredFormat,
+    BatchSummary, IncarnationId, LogEntry, NodeRecord, NodeStatus, Section, SegmentIndex,
+    SegmentRef, SlotContent, StoredFormat,
 };
 use flotilla_log::read_slots;
 use flotilla_shard::inspect::{BucketReader, find_outdated_manifests};
@@ -44,11 +44,12 @@ pub async fn verify_log(
     Ok(errors)
 }
 
-async fn verify_segment(
+/// Returns the segment's entries.
+pub async fn verify_segment(
     store: &Store,
     incarnation: IncarnationId,
     segment: SegmentRef,
-) -> Result<(), ObjectError> {
+) -> Result<Vec<LogEntry>, ObjectError> {
     let key = format_segment_key(incarnation, segment.id);
     let bytes = store.get(&key, None).await.ok_or_else(|| ObjectError::Missing(key.clone()))?.bytes;
     // A range past the end yields no bytes, which fail to decode.
@@ -56,7 +57,10 @@ async fn verify_segment(
         bytes.get(offset as usize..offset as usize + length as usize).unwrap_or_default()
     };
     let index: SegmentIndex = decode_object(&key, get_bytes(0, segment.index_length))?;
-    index.locate_sections(incarnation, segment).try_for_each(|(_, section)| {
-        decode_object::<Section>(&key, get_bytes(section.offset, section.length)).map(drop)
-    })
+    let mut entries = Vec::new();
+    for (_, section) in index.locate_sections(incarnation, segment) {
+        entries
+            .extend(decode_object::<Section>(&key, get_bytes(section.offset, section.length))?.0);
+    }
+    Ok(entries)
 }

@@ -14,6 +14,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use tokio::sync::{Mutex, Semaphore};
 
+use super::history::list_history_problems;
 use super::layers::{MAX_ATTEMPT_COUNT, is_pack_replaced};
 use super::node_records::verify_log;
 use super::{Bucket, BucketArguments, describe_damage, run_on_bucket};
@@ -26,6 +27,18 @@ const CONCURRENT_REGION_COUNT: usize = 32;
 const PERMITS_PER_REGION: u32 = 8;
 /// For each shard.
 const CONCURRENT_DATABASE_COUNT: usize = 16;
+
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    #[command(flatten)]
+    bucket: BucketArguments,
+
+    /// Also read the history of this last duration, which must not exceed the nodes' --history-retention
+    // It is off because a day of history can be a hundred times the live data, and only nodes know their retention.
+    // Give it after damage of the bucket, or regularly with a short duration (journal/history.md).
+    #[arg(long, value_name = "DURATION")]
+    history: Option<humantime::Duration>,
+}
 
 #[derive(Default, Serialize)]
 struct Report {
@@ -61,8 +74,14 @@ struct ShardCheck<'a> {
     view: Mutex<ShardView>,
 }
 
-pub fn verify_bucket(arguments: &BucketArguments) -> Result<()> {
+pub fn verify_bucket(
+    VerifyArguments { bucket: arguments, history }: &VerifyArguments,
+) -> Result<()> {
     run_on_bucket(arguments, async |bucket| {
+        ensure!(
+            history.is_none() || !bucket.is_archive,
+            "--history needs a main bucket; --timestamp selects an earlier state of an archive"
+        );
         let shard_count = bucket.reader.shard_count;
         let verifier = Verifier::new(&bucket);
         let mut report = Report {
@@ -78,6 +97,12 @@ pub fn verify_bucket(arguments: &BucketArguments) -> Result<()> {
             report.database_count += shard_report.database_count;
             report.size_bytes += shard_report.size_bytes;
             report.problems.extend(shard_report.problems);
+        }
+        if let Some(duration) = history {
+            verifier.progress.set_message("verifying the history:");
+            for (shard, message) in list_history_problems(&bucket, **duration).await? {
+                report.problems.push(Problem { shard, database: None, message });
+            }
         }
         verifier.progress.finish_and_clear();
         report.problems.sort_by_key(|problem| problem.shard);

@@ -54,8 +54,11 @@ impl LogExpiry {
             store.enqueue_deletion(
                 segments.map(|segment| format_segment_key(incarnation, segment.id)).collect(),
             );
-            blob_buckets
-                .enqueue_deletion(list.blobs.iter().copied().flat_map(format_blob_keys).collect());
+            let blob_keys: Vec<_> = list.blobs.iter().copied().flat_map(format_blob_keys).collect();
+            if blob_buckets.has_retired_bucket() {
+                store.enqueue_deletion(blob_keys.clone());
+            }
+            blob_buckets.enqueue_deletion(blob_keys);
             self.list_keys.push(format_segment_key(incarnation, reference.target));
         }
         Ok(())

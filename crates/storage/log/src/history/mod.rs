@@ -3,6 +3,7 @@
 //! A segment *retires* when it leaves its node record. Before that, a `SegmentList` of the incarnation's `LogHistory`
 //! names it. So a takeover reads no retired segment, and no reader needs a listing.
 
+mod blob_copies;
 mod expiry;
 mod reader;
 mod retirement;
@@ -12,8 +13,9 @@ use flotilla_format::keys::{format_log_history_key, format_segment_key};
 use flotilla_format::{IncarnationId, LogHistory, SegmentList};
 use flotilla_store::{ObjectError, Store, Versioned};
 
+pub use self::blob_copies::copy_blobs_to_main_bucket;
 pub use self::expiry::LogExpiry;
-pub use self::reader::read_retained_entries;
+pub use self::reader::{list_retired_segments, read_retained_entries};
 pub(crate) use self::retirement::HistoryWriter;
 pub use self::retirement::retire_sealed_segments;
 pub use self::search::{HistoryCursor, HistorySearch, UnreadableObject};

@@ -41,6 +41,26 @@ pub async fn read_retained_entries(
     (reader.entries, reader.error.or(result.err()))
 }
 
+/// Returns the segments of `incarnation` that retired after the Unix time `start_time_ms`, each with that time, and the
+/// errors of the lists that cannot be read.
+pub async fn list_retired_segments(
+    store: &Store,
+    incarnation: IncarnationId,
+    start_time_ms: u64,
+) -> Result<Vec<(u64, Result<SegmentRef, ObjectError>)>, ObjectError> {
+    let history = read_log_history(store, incarnation).await?;
+    let index = history.map(|history| history.value.0).unwrap_or_default();
+    let (search, mut results, mut number) = (create_list_search(store, incarnation), Vec::new(), 0);
+    while let Some((reference, list)) = search.read_next(&index, &mut number, start_time_ms).await {
+        let time_ms = reference.end_time_ms;
+        match list {
+            Ok(list) => results.extend(list.segments.iter().map(|segment| (time_ms, Ok(*segment)))),
+            Err(error) => results.push((time_ms, Err(error))),
+        }
+    }
+    Ok(results)
+}
+
 impl RangeReader<'_> {
     fn is_complete(&self) -> bool {
         self.entries.len() as u64

@@ -78,9 +78,24 @@ impl<O: HistoryObject> HistorySearch<O> {
         Ok(found)
     }
 
-    /// Frees the objects before `number`.
-    fn forget_objects(&self, number: u64) {
+    /// Returns the first object after `last_number` that ends after `start_time_ms`, or the unreadable one that hides
+    /// it. It advances `last_number` to that, and frees the earlier objects.
+    pub async fn read_next(
+        &self,
+        index: &HistoryIndex<O::Target>,
+        last_number: &mut u64,
+        start_time_ms: u64,
+    ) -> Option<(Reference<O>, Result<Arc<O>, ObjectError>)> {
+        let number = *last_number;
         self.objects.lock().retain(|kept, _| *kept >= number);
+        let is_match =
+            |next: &Reference<O>| next.number > number && next.end_time_ms > start_time_ms;
+        let (reference, result) = match self.find_first(index, is_match).await {
+            Ok(found) => found.map(|(reference, object)| (reference, Ok(object)))?,
+            Err(UnreadableObject { reference, error }) => (reference, Err(error)),
+        };
+        *last_number = reference.number;
+        Some((reference, result))
     }
 }
 
@@ -108,24 +123,16 @@ impl HistoryCursor {
         start_time_ms: u64,
     ) -> Option<(Reference<O>, Arc<O>)> {
         while self.may_have_expired(index, start_time_ms) {
-            let last_number = self.last_number;
-            search.forget_objects(last_number);
-            let (reference, object) =
-                match search.find_first(index, |next| next.number > last_number).await {
-                    Ok(found) => found.map(|(reference, object)| (reference, Some(object)))?,
-                    Err(UnreadableObject { reference, error }) => {
-                        if reference.end_time_ms > start_time_ms {
-                            tracing::warn!(%error, "a part of the history cannot be read");
-                        }
-                        (reference, None)
-                    }
-                };
+            let mut number = self.last_number;
+            let (reference, object) = search.read_next(index, &mut number, 0).await?;
             self.next_end_time_ms = reference.end_time_ms;
             if reference.end_time_ms <= start_time_ms {
                 self.last_number = reference.number;
-                if let Some(object) = object {
+                if let Ok(object) = object {
                     return Some((reference, object));
                 }
+            } else if let Err(error) = object {
+                tracing::warn!(%error, "a part of the history cannot be read");
             }
         }
         None

@@ -8,6 +8,7 @@ use flotilla_store::ObjectError;
 use tokio::sync::Notify;
 
 use super::{Archiver, ShardArchive, list_chunks, reserve_bytes};
+use crate::history::create_step_search;
 use crate::{HistoryError, Shard};
 
 /// A chunk takes no further record once it has this size.
@@ -54,7 +55,7 @@ impl Archiver {
             return Ok(());
         };
         let step =
-            shard.create_step_search(&self.context.checkpoint_store).read_object(*last).await?;
+            create_step_search(&self.context.checkpoint_store, shard.id).read_object(*last).await?;
         let chunks = list_chunks(&self.store, shard.id, step.checkpoint).await;
         let mut sequence = ChunkKey::find_contiguous_end(&chunks, step.checkpoint);
         for &(incarnation, last_sequence) in &step.logs {

@@ -8,7 +8,7 @@ use flotilla_format::{
 use flotilla_store::ObjectError;
 use futures::{StreamExt, stream};
 
-use super::HistoryError;
+use super::{HistoryError, create_step_search};
 use crate::database::Database;
 use crate::{DatabaseView, NewDatabase, Shard, ShardError};
 
@@ -53,7 +53,7 @@ impl Shard {
     ) -> Result<(), ObjectError> {
         let steps = Vec::from_iter(history.deletion_steps.iter().copied().filter(is_selected));
         let reads = stream::iter(steps).map(|step| async move {
-            self.create_step_search(&self.context.store).read_object(step).await
+            create_step_search(&self.context.store, self.id).read_object(step).await
         });
         let mut reads = reads.buffered(MAX_CONCURRENT_STEPS);
         while let Some(step) = reads.next().await {

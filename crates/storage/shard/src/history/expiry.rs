@@ -12,6 +12,7 @@ use flotilla_log::HistorySearch;
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 
+use super::create_step_search;
 use crate::Shard;
 
 impl Shard {
@@ -73,7 +74,7 @@ impl Shard {
     async fn collect_history(&self) {
         let _permit = self.context.sweep_permits.acquire().await;
         let (search, manifest) =
-            (self.create_step_search(&self.context.checkpoint_store), self.get_manifest());
+            (create_step_search(&self.context.checkpoint_store, self.id), self.get_manifest());
         let history = &manifest.history;
         if self.get_retained_packs(&manifest).is_none()
             && let Some(last) = history.steps.get_references().last()

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flotilla_format::keys::format_pack_key;
-use flotilla_format::{HistoryStep, Manifest, PackId, StepLocation};
+use flotilla_format::{HistoryStep, Manifest, PackId, ShardId, StepLocation};
 use flotilla_log::{HistoryCursor, HistorySearch};
 use flotilla_pages::PageError;
 use flotilla_store::{ObjectError, Store};
@@ -32,6 +32,9 @@ pub enum HistoryError {
     /// It was deleted then, and has been undeleted since.
     #[error("the database did not exist at that time")]
     Absent,
+    /// An open connection cannot change its encoding.
+    #[error("the source has another text encoding than the database")]
+    OtherEncoding,
     #[error("{0}")]
     Incomplete(String),
 }
@@ -84,11 +87,10 @@ impl Shard {
         let start_time_ms = self.context.get_unix_time_ms().saturating_sub(retention_ms);
         config.has_history().then(|| start_time_ms.max(self.get_manifest().history.start_time_ms))
     }
+}
 
-    pub(crate) fn create_step_search(&self, store: &Store) -> HistorySearch<HistoryStep> {
-        let id = self.id;
-        HistorySearch::new(store.clone(), move |StepLocation { pack, offset, length, .. }| {
-            (format_pack_key(id, pack), Some(offset.into()..u64::from(offset) + u64::from(length)))
-        })
-    }
+pub fn create_step_search(store: &Store, shard: ShardId) -> HistorySearch<HistoryStep> {
+    HistorySearch::new(store.clone(), move |StepLocation { pack, offset, length, .. }| {
+        (format_pack_key(shard, pack), Some(offset.into()..u64::from(offset) + u64::from(length)))
+    })
 }

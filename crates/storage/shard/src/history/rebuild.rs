@@ -14,7 +14,7 @@ use flotilla_log::{LogReaders, read_log_tail, read_record_bytes, read_retained_e
 use flotilla_pages::{PackReference, PackSet, PageError, Version};
 use futures::{StreamExt, stream};
 
-use super::HistoryError;
+use super::{HistoryError, create_step_search};
 use crate::Shard;
 use crate::contents::ShardContents;
 
@@ -106,7 +106,7 @@ impl Shard {
             (self.get_manifest(), state.contents.sequence)
         };
         self.wait_until_durable().await;
-        let search = self.create_step_search(&self.context.store);
+        let search = create_step_search(&self.context.store, self.id);
         // The records after the checkpoint form a last step, which has no reference.
         let read_step = async |previous_number: u64| {
             let is_match = |step: &HistoryRef<_>| {

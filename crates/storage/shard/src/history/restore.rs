@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flotilla_format::{DatabaseId, DatabaseName, LayerBuilder, Receipt};
-use flotilla_pages::{Layer, Layers, PageError, ReadHistory, Version};
+use flotilla_pages::{Layer, Layers, ReadHistory, Version};
 
 use super::HistoryError;
 use crate::{Commit, DatabaseView, Shard, ShardError};
@@ -12,6 +12,8 @@ use crate::{Commit, DatabaseView, Shard, ShardError};
 const CHANGE_COUNTER_OFFSET: usize = 24;
 const PAGE_COUNT_OFFSET: usize = 28;
 const SCHEMA_COOKIE_OFFSET: usize = 40;
+/// 0 until the first table is created.
+const TEXT_ENCODING_OFFSET: usize = 56;
 const VERSION_VALID_FOR_OFFSET: usize = 92;
 
 fn read_field(page: &[u8], offset: usize) -> u32 {
@@ -54,13 +56,20 @@ impl Shard {
         &self,
         current: &Version,
         restored: &Version,
-    ) -> Result<Arc<Layer>, PageError> {
+    ) -> Result<Arc<Layer>, HistoryError> {
         let (page_store, history) = (&self.context.page_store, ReadHistory::default());
         let mut page = Vec::clone(&*page_store.read_page(restored, 1, &history).await?);
         let current_page = match current.page_count {
             0 => Ok(vec![0; page.len()].into()),
             _ => page_store.read_page(current, 1, &history).await,
         };
+        if let Ok(current_page) = &current_page
+            && let [old @ (1..), new @ (1..)] =
+                [&current_page[..], &page].map(|page| read_field(page, TEXT_ENCODING_OFFSET))
+            && old != new
+        {
+            return Err(HistoryError::OtherEncoding);
+        }
         // A restore is the remedy for a database with a damaged page.
         let compute_counter = |offset: usize| match &current_page {
             Ok(current_page) => read_field(current_page, offset).wrapping_add(1),

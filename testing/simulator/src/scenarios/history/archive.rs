@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_checker::get_database_name;
 use flotilla_format::{DatabaseName, DatabaseSettings, ShardId};
 use flotilla_node::{Operation, Timestamp};
 use flotilla_shard::archive::{Recovery, RecoveryError, RecoveryReport};
@@ -13,7 +14,10 @@ use flotilla_store::Store;
 
 use super::client::retry_transient;
 use super::timeline::Timeline;
-use super::{MINUTE, change_under_faults, create_timelines, draw_history_config, update_rows};
+use super::workload_states::{check_workload_file, list_permanent_databases};
+use super::{
+    MINUTE, change_under_faults, create_timelines, draw_history_config, get_timestamp, update_rows,
+};
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
 use crate::environment::{ARCHIVE_BUCKET, Effect, Phase, format_bucket_key, get_true_unix_time};
 use crate::executor::{self, ProcessId, random, run_with_timeout, sleep};
@@ -58,10 +62,7 @@ pub(super) async fn require_complete_time(
 }
 
 pub(super) async fn wait_until_archived(cluster: &Rc<Cluster>) -> Result<(), String> {
-    let (time, deadline) = (
-        Timestamp(get_true_unix_time().as_millis() as u64),
-        executor::get_time() + CATCH_UP_TIMEOUT,
-    );
+    let (time, deadline) = (get_timestamp(), executor::get_time() + CATCH_UP_TIMEOUT);
     while read_complete_time(cluster).await <= Some(time) {
         if executor::get_time() > deadline {
             return Err(format!(
@@ -170,20 +171,27 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
         if is_revoked && database.is_some_and(|(settings, _)| settings.token_generation == 0) {
             return Err(format!("the recovery at {time} has revoked tokens"));
         }
-        for timeline in &timelines {
-            let shard = timeline
-                .client
-                .name
-                .parse::<DatabaseName>()
-                .expect("it is valid")
-                .get_shard(cluster.config.shard_count);
-            let has_gap = report.shards_with_gaps.contains(&shard);
+        // After a gap, any earlier state is allowed.
+        let get_start_time = |name: &str| {
+            let name: DatabaseName = name.parse().expect("it is valid");
+            let has_gap =
+                report.shards_with_gaps.contains(&name.get_shard(cluster.config.shard_count));
             count_event(if has_gap { "archive.gap" } else { "archive.exact" });
+            if has_gap { Timestamp(0) } else { time }
+        };
+        for timeline in &timelines {
             let file = databases.get(&timeline.client.name).map(|(_, file)| file);
-            timeline.check_recovered_file(file, if has_gap { Timestamp(0) } else { time }, time)?;
+            timeline.check_recovered_file(file, get_start_time(&timeline.client.name), time)?;
+        }
+        for database in list_permanent_databases(cluster) {
+            let name = get_database_name(database);
+            if get_start_time(&name) == time {
+                let (_, file) = databases.get(&name).ok_or(format!("the recovery lacks {name}"))?;
+                check_workload_file(cluster, database, file, time..=time).await?;
+            }
         }
     }
-    let end_time = Timestamp(get_true_unix_time().as_millis() as u64);
+    let end_time = get_timestamp();
     let earlier_time = read_complete_time(cluster).await;
     destroy_main_bucket(cluster).await;
     require_complete_time(cluster, earlier_time).await?;

@@ -3,17 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use flotilla_node::Timestamp;
-
 use super::archive::{
     check_recovery, destroy_main_bucket, read_complete_time, recover_cluster,
     require_complete_time, wait_until_archived,
 };
-use super::{MINUTE, create_timelines, update_rows};
+use super::{MINUTE, create_timelines, get_timestamp, update_rows};
 use crate::cluster::{Cluster, ClusterConfig};
-use crate::environment::{
-    ARCHIVE_BUCKET, Effect, Interception, Method, Phase, format_bucket_key, get_true_unix_time,
-};
+use crate::environment::{ARCHIVE_BUCKET, Effect, Interception, Method, Phase, format_bucket_key};
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
 
@@ -32,10 +28,6 @@ fn hold_uploads(cluster: &Cluster, prefix: &'static str) -> Interception {
     cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
         request.bucket == Some(ARCHIVE_BUCKET) && request.is_request_for(Method::Put, prefix)
     })
-}
-
-fn get_timestamp() -> Timestamp {
-    Timestamp(get_true_unix_time().as_millis() as u64)
 }
 
 /// An attempt at a progress report arrives after later reports, and after the death of its node.

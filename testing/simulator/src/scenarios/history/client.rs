@@ -101,6 +101,10 @@ impl<'a> DatabaseClient<'a> {
             &serde_json::from_slice::<Value>(&body).expect("a response is JSON")["results"];
         match (&results[0]["error"], &results[1]["response"]["result"]["rows"][0][0]["value"]) {
             (Value::Null, value) if !value.is_null() => Ok(value.clone()),
+            // A jump of the monotonic clock exceeds any timeout. The script has committed.
+            (Value::Null, _) if results[1]["error"]["code"] == "STATEMENT_TIMEOUT" => {
+                Box::pin(self.run_script("SELECT 1", query)).await
+            }
             _ => Err(format!("{script:.80} got {results}")),
         }
     }

@@ -4,6 +4,7 @@ pub mod archive;
 pub mod archive_rules;
 mod client;
 mod timeline;
+mod workload_states;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -12,18 +13,19 @@ use std::time::Duration;
 
 use flotilla_format::ShardId;
 use flotilla_format::keys::format_pack_key;
-use flotilla_node::Operation;
+use flotilla_node::{Operation, Timestamp};
 use flotilla_store::ObjectEntry;
 use futures::future::{join, join3, try_join_all};
 
 use self::client::DatabaseClient;
 use self::timeline::Timeline;
+use self::workload_states::check_workload_states;
 use super::random_faults::{
     draw_cluster_config, draw_log_buckets, run_fault_phase, start_random_cluster,
 };
 use super::script::{measure_duration, require_duration, run_script};
 use crate::cluster::{Cluster, ClusterConfig};
-use crate::environment::{Method, get_true_unix_time};
+use crate::environment::{Method, ZONE_COUNT, get_true_unix_time};
 use crate::executor::random::{self, choose_item};
 use crate::executor::{self, sleep};
 use crate::failure::{Failure, require};
@@ -36,6 +38,10 @@ const MAX_TAKEOVER_READS: usize = 2 * (10 + 16);
 /// Less than one row.
 const MAX_METADATA_BYTES: u64 = 2000;
 const MINUTE: Duration = Duration::from_secs(60);
+
+fn get_timestamp() -> Timestamp {
+    Timestamp(get_true_unix_time().as_millis() as u64)
+}
 
 async fn create_timelines(cluster: &Cluster, count: usize) -> Result<Vec<Timeline<'_>>, String> {
     let create = |index| Timeline::create(DatabaseClient::new(cluster, format!("history-{index}")));
@@ -113,9 +119,11 @@ async fn change_under_faults(
 }
 
 async fn read_history_under_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<(), String> {
+    let start_time = get_timestamp();
     let timelines = change_under_faults(cluster, has_zones).await?;
     check_random_times(&timelines).await?;
     cluster.wait_for_pending_operations().await;
+    check_workload_states(cluster, start_time).await?;
     for machine in &cluster.machines {
         machine.kill();
         machine.disk.erase();
@@ -214,6 +222,37 @@ pub async fn run_history_expiry() -> Result<(), Failure> {
         let databases = (0..cluster.config.shard_count)
             .flat_map(|shard| cluster.list_stored_databases(ShardId(shard)));
         require(databases.count() == 1, || "a manifest still has a deleted database".to_owned())
+    })
+    .await
+}
+
+/// Each log bucket is lost and replaced in turn. All earlier states remain, also those that need a blob.
+pub async fn run_history_after_bucket_replacements() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 4, 1).with_zones();
+    config.node.history_retention = 24 * 60 * MINUTE;
+    run_script(config, async |cluster| {
+        let timelines = create_timelines(cluster, 2).await?;
+        for zone in 0..ZONE_COUNT {
+            update_rows(&timelines, Duration::from_secs(10), Duration::from_millis(500)).await?;
+            cluster.destroy_bucket(zone, random::generate_bool(0.5));
+            let mut numbers = cluster.get_log_bucket_numbers();
+            numbers[zone] += ZONE_COUNT;
+            cluster.set_log_bucket_numbers(numbers);
+            for machine in &cluster.machines {
+                machine.shut_down().await;
+                machine.start();
+                sleep(Duration::from_secs(10)).await;
+            }
+            sleep(3 * cluster.config.node.snapshot_period).await;
+        }
+        for timeline in &timelines {
+            for time in timeline.list_commit_times() {
+                timeline
+                    .check_sample(&timeline.take_sample(time).await)
+                    .map_err(Failure::from_loss)?;
+            }
+        }
+        Ok(())
     })
     .await
 }

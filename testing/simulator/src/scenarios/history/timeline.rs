@@ -194,6 +194,15 @@ impl<'a> Timeline<'a> {
         time <= convert_time(now.saturating_sub(self.client.cluster.config.node.history_retention))
     }
 
+    pub fn list_commit_times(&self) -> Vec<Timestamp> {
+        self.states
+            .borrow()
+            .iter()
+            .filter_map(|state| state.commit_time_ms)
+            .map(Timestamp)
+            .collect()
+    }
+
     /// Half of the times are at a commit, or just before one.
     pub fn draw_time(&self) -> Timestamp {
         let states = self.states.borrow();
