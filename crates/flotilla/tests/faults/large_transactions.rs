@@ -1,5 +1,7 @@
 //! Statements that exceed a database's memory, and those that exceed the node's timeouts.
 
+use std::time::Instant;
+
 use anyhow::{Result, ensure};
 use flotilla_testkit::{CacheState, Cluster};
 use futures::future::try_join_all;
@@ -8,13 +10,15 @@ use serde_json::json;
 use crate::fixture::configure_cluster;
 use crate::tenants::ENDLESS_QUERY;
 
-/// 80 MB in each of twelve databases. In memory, an update took twice that, and all had 512 MiB.
+/// 80 MB.
+const FILL_TABLE: [&str; 2] = [
+    "CREATE TABLE items (value, padding)",
+    "INSERT INTO items SELECT 0, zeroblob(4000) FROM generate_series(1, 20000)",
+];
+
+/// In memory, an update took twice that, and all had 512 MiB.
 #[tokio::test(flavor = "multi_thread")]
 async fn large_updates_of_many_databases_succeed_at_once_and_survive_a_kill() -> Result<()> {
-    const FILL_TABLE: [&str; 2] = [
-        "CREATE TABLE items (value, padding)",
-        "INSERT INTO items SELECT 0, zeroblob(4000) FROM generate_series(1, 20000)",
-    ];
     let cluster =
         Cluster::start(configure_cluster(1).with_node_flag("--statement-timeout", "2m")).await?;
     let (client, names) =
@@ -31,6 +35,36 @@ async fn large_updates_of_many_databases_succeed_at_once_and_survive_a_kill() ->
     let query = "SELECT count(*) FROM items WHERE value = rowid AND (SELECT * FROM pragma_quick_check) = 'ok'";
     let counts = try_join_all(names.iter().map(|name| client.query_integer(name, query))).await?;
     ensure!(counts == [20_000; 12], "{counts:?}");
+    Ok(())
+}
+
+/// The kills are spread over the statement, its upload and its record, beside frequent snapshots.
+#[tokio::test(flavor = "multi_thread")]
+async fn kill_during_a_large_update_leaves_all_of_it_or_none() -> Result<()> {
+    const UPDATE: [&str; 1] = ["UPDATE items SET value = value + 1"];
+    const GET_VALUE: &str = "SELECT iif(min(value) = max(value) AND count(*) = 20000 \
+        AND (SELECT * FROM pragma_quick_check) = 'ok', min(value), -1) FROM items";
+    let config = configure_cluster(2)
+        .with_node_flag("--statement-timeout", "2m")
+        .with_node_flag("--snapshot-period", "200ms");
+    let cluster = Cluster::start(config).await?;
+    cluster.get_client(0).create_database("app").await?;
+    cluster.get_client(0).execute_sql("app", &FILL_TABLE).await?;
+    let mut value = 0;
+    for percent in [30, 60, 75, 90, 100] {
+        cluster.wait_until_settled().await?;
+        let (owner, start_time) = (cluster.find_owner("app", 0).await?, Instant::now());
+        owner.client.execute_sql("app", &UPDATE).await?;
+        let kill_owner = async {
+            tokio::time::sleep(start_time.elapsed() * percent / 100).await;
+            owner.kill();
+        };
+        let (result, ()) = tokio::join!(owner.client.execute_sql("app", &UPDATE), kill_owner);
+        let allowed_values = value + 1 + i64::from(result.is_ok())..=value + 2;
+        value = cluster.get_client(1 - owner.index).query_integer("app", GET_VALUE).await?;
+        ensure!(allowed_values.contains(&value), "{value} is outside {allowed_values:?}");
+        cluster.start_stopped_nodes(CacheState::Deleted).await?;
+    }
     Ok(())
 }
 
