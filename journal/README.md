@@ -69,6 +69,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Wrong answers of SQLite 3.55.0](sqlite-wrong-answers.md)
 - [Sharing connections by schema](schema-sharing.md)
 - [Connections that stay with a busy database](retained-connections.md)
+- [The CPU time of a SQL job](sql-cpu.md)
 - [The serial section of one database](hot-database.md)
 - [Tenant isolation](tenant-isolation.md)
 - [Usage totals](usage.md)

@@ -7,20 +7,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_sqlite::{
-    Connection, Error, MemoryAccount, MemoryBudget, Reservation, Reuse, Schema, SchemaDigest,
-    Snapshot, read_schema_cookie,
+    Connection, Error, MemoryAccount, MemoryBudget, Reuse, Schema, SchemaDigest, Snapshot,
+    read_schema_cookie,
 };
-use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 
 use crate::EngineConfig;
 use crate::database::Database;
-use crate::retained_connections::RetainedConnections;
+use crate::retained_connections::{CachedSchema, IdleConnection, RETENTION_TIME, RetentionQueue};
 
 /// This fraction of the capacity is the limit on one connection, and what the pool keeps under any load.
 const CAPACITY_DIVISOR: usize = 8;
-/// A database is busy while its requests are at most this far apart.
-const RETENTION_TIME: Duration = Duration::from_secs(20);
 
 /// Identifies one `Database` value, since a volume can be closed and used again.
 pub(crate) type PoolKey = u64;
@@ -38,24 +35,13 @@ struct Entry {
     insertion_time: Duration,
 }
 
-/// The schema that a database's last request saw.
-struct CachedSchema {
-    schema: Arc<Schema>,
-    /// Of the snapshot from which it was read.
-    transaction_id: u64,
-    use_time: Duration,
-    previous_use_time: Option<Duration>,
-    /// Also keeps the engine from dropping the `Database`, and with it the key of this entry.
-    _reservation: Reservation,
-}
-
+/// The connections that no database retains.
+#[derive(Default)]
 struct State {
-    retained: RetainedConnections,
-    /// Ordered from the least recently used, like `schemas`.
+    /// Ordered from the least recently used.
     entries: BTreeMap<u64, Entry>,
     sequences_by_scope: BTreeSet<(Scope, u64)>,
     next_sequence: u64,
-    schemas: LinkedHashMap<PoolKey, CachedSchema>,
 }
 
 impl State {
@@ -84,20 +70,19 @@ pub(crate) struct ConnectionPool {
     account: Arc<MemoryAccount>,
     /// Idle connections are closed while the budget's base pool holds more, their own memory included.
     capacity_bytes: usize,
+    retained: Mutex<RetentionQueue>,
     state: Mutex<State>,
 }
 
 impl ConnectionPool {
     pub fn new(budget: Arc<MemoryBudget>, config: &EngineConfig) -> Self {
-        let state = Mutex::new(State {
-            retained: RetainedConnections::new(config.retained_connection_bytes),
-            entries: BTreeMap::new(),
-            sequences_by_scope: BTreeSet::new(),
-            next_sequence: 0,
-            schemas: LinkedHashMap::new(),
-        });
-        let account = budget.create_node_account();
-        Self { budget, account, capacity_bytes: config.connection_pool_bytes, state }
+        Self {
+            account: budget.create_node_account(),
+            budget,
+            capacity_bytes: config.connection_pool_bytes,
+            retained: Mutex::new(RetentionQueue::new(config.retained_connection_bytes)),
+            state: Mutex::default(),
+        }
     }
 
     /// Returns a connection to `snapshot`, whose memory counts against `database`.
@@ -109,21 +94,23 @@ impl ConnectionPool {
     ) -> Result<Connection, Error> {
         let Database { runtime, account, pool_key, .. } = database;
         let transaction_id = snapshot.get_transaction_id();
-        let retained = self.state.lock().retained.take_connection(*pool_key, transaction_id);
+        let retained = database.cache.lock().take_connection(transaction_id);
+        retained.iter().for_each(|idle| idle.connection.prefetch_state());
         let cookie = match &retained {
-            Some(connection) if connection.has_cache_of(transaction_id) => {
-                connection.get_schema().get_cookie()
+            Some(idle) if idle.cached_transaction_id == Some(transaction_id) => {
+                idle.connection.get_schema().get_cookie()
             }
             _ => read_schema_cookie(&*snapshot)?,
         };
-        let schema = self.get_schema(database, &*snapshot, cookie)?;
+        let schema = get_schema(database, &*snapshot, cookie)?;
+        let retained = retained.map(|idle| idle.connection);
         let retained = retained.filter(|connection| Arc::ptr_eq(connection.get_schema(), &schema));
         let Some(mut connection) = retained.or_else(|| self.take_connection(*pool_key, &schema))
         else {
             metrics::counter!("flotilla_sql_connections_opened_total").increment(1);
             return Connection::open(runtime.clone(), account, page_size, snapshot, schema);
         };
-        connection.attach(runtime.clone(), account, snapshot, schema)?;
+        connection.attach(runtime, account, snapshot, schema)?;
         Ok(connection)
     }
 
@@ -141,27 +128,19 @@ impl ConnectionPool {
         state.take_newest(Scope::Schema(schema.get_digest()?))
     }
 
-    /// Takes back a connection of the database `key`, or closes it.
-    pub fn release_connection(&self, key: PoolKey, connection: Connection, now: Duration) {
+    /// Takes back a connection of `database`, or closes it.
+    pub fn release_connection(&self, database: &Database, connection: Connection, now: Duration) {
         if connection.get_reuse() == Reuse::Never || connection.detach(&self.account).is_err() {
             return;
         }
-        let mut state = self.state.lock();
-        let previous_use_time = state.schemas.get(&key).and_then(|cached| cached.previous_use_time);
-        let is_retained = previous_use_time.is_some_and(|time| {
-            now < time + RETENTION_TIME
-                && state.retained.admits(key, connection.get_memory_bytes(), time)
-        });
-        if is_retained {
-            state.retained.insert_connection(key, connection, now);
-            let is_over_capacity = state.retained.is_over_capacity();
-            drop(state);
-            if is_over_capacity {
-                self.evict_retained(Duration::MAX, RetainedConnections::is_over_capacity);
+        let (key, cache) = (database.pool_key, &database.cache);
+        let excess = cache.lock().insert_connection(IdleConnection::new(connection), now);
+        if let Some(idle) = excess {
+            let refused = self.retained.lock().admit_connection(key, cache, idle, now);
+            match refused {
+                Some(idle) => self.insert_connection(key, idle.connection, now),
+                None => self.evict_retained(Duration::MAX, RetentionQueue::is_over_capacity),
             }
-        } else {
-            drop(state);
-            self.insert_connection(key, connection, now);
         }
         // Compiling a statement again costs far less than parsing a schema again.
         if self.is_over_capacity() {
@@ -181,13 +160,15 @@ impl ConnectionPool {
 
     /// Makes the connections of databases that are no longer busy available to others.
     pub fn end_retention(&self, now: Duration) {
-        self.evict_retained(now.saturating_sub(RETENTION_TIME), |_| true);
+        if let Some(time) = now.checked_sub(RETENTION_TIME) {
+            self.evict_retained(time, |_| true);
+        }
     }
 
-    /// Evicts the databases that were last used before `time`, from the least recent, while `condition` holds.
-    fn evict_retained(&self, time: Duration, condition: impl Fn(&RetainedConnections) -> bool) {
+    /// Evicts the databases that were last used by `time`, from the least recent, while `condition` holds.
+    fn evict_retained(&self, time: Duration, condition: impl Fn(&RetentionQueue) -> bool) {
         let take_database = || {
-            let retained = &mut self.state.lock().retained;
+            let retained = &mut self.retained.lock();
             condition(retained).then(|| retained.take_oldest_database(time))?
         };
         while let Some((key, release_time, connections)) = take_database() {
@@ -218,61 +199,59 @@ impl ConnectionPool {
         state.entries.insert(sequence, Entry { scope, connection, insertion_time });
     }
 
-    /// Removes the connections that only the database `key` may use.
-    pub fn remove_database(&self, key: PoolKey) -> Vec<Connection> {
+    /// Removes the connections that only `database` may use.
+    pub fn remove_database(&self, database: &Database) -> Vec<Connection> {
+        let (key, mut retained) = (database.pool_key, self.retained.lock());
+        let mut cache = database.cache.lock();
+        cache.schema = None;
+        let mut connections = retained.remove_database(key, &mut cache);
+        drop((cache, retained));
         let mut state = self.state.lock();
-        state.schemas.remove(&key);
-        let mut connections = state.retained.remove_database(key);
         connections.extend(std::iter::from_fn(|| state.take_newest(Scope::Database(key))));
         connections
     }
 
-    /// Removes the connections and the schemas that were last used before `time`.
+    /// Removes the connections that were last used before `time`.
     pub fn take_idle(&self, time: Duration) -> Vec<Connection> {
         let mut state = self.state.lock();
-        while state.schemas.front().is_some_and(|(_, cached)| cached.use_time < time) {
-            state.schemas.pop_front();
-        }
         std::iter::from_fn(|| state.take_oldest_if(|entry| entry.insertion_time < time)).collect()
     }
 
     pub fn get_connection_count(&self) -> usize {
-        let state = self.state.lock();
-        state.entries.len() + state.retained.get_connection_count()
+        let retained_count = self.retained.lock().get_connection_count();
+        retained_count + self.state.lock().entries.len()
     }
+}
 
-    fn get_schema(
-        &self,
-        database: &Database,
-        snapshot: &dyn Snapshot,
-        cookie: u32,
-    ) -> Result<Arc<Schema>, Error> {
-        let use_time = database.runtime.get_monotonic_time();
-        let transaction_id = snapshot.get_transaction_id();
-        let change_id = database.last_schema_change_id.load(Relaxed);
-        if let Some(cached) = self.state.lock().schemas.to_back(&database.pool_key) {
-            cached.previous_use_time = Some(std::mem::replace(&mut cached.use_time, use_time));
-            let is_same_version =
-                (cached.transaction_id >= change_id) == (transaction_id >= change_id);
-            if is_same_version && cached.schema.get_cookie() == cookie {
-                return Ok(cached.schema.clone());
-            }
+fn get_schema(
+    database: &Database,
+    snapshot: &dyn Snapshot,
+    cookie: u32,
+) -> Result<Arc<Schema>, Error> {
+    let use_time = database.runtime.get_monotonic_time();
+    let transaction_id = snapshot.get_transaction_id();
+    let change_id = database.last_schema_change_id.load(Relaxed);
+    if let Some(cached) = &mut database.cache.lock().schema {
+        cached.previous_use_time = Some(std::mem::replace(&mut cached.use_time, use_time));
+        let is_same_version = (cached.transaction_id >= change_id) == (transaction_id >= change_id);
+        if is_same_version && cached.schema.get_cookie() == cookie {
+            return Ok(cached.schema.clone());
         }
-        let schema = Arc::new(Schema::read(snapshot, &|| database.runtime.yield_blocking())?);
-        let mut reservation = database.account.create_reservation();
-        reservation.resize(schema.get_memory_bytes())?;
-        let cached = CachedSchema {
-            schema: schema.clone(),
-            transaction_id,
-            use_time,
-            previous_use_time: None,
-            _reservation: reservation,
-        };
-        let mut state = self.state.lock();
-        // `remove_database` follows the cancellation, and may have run already.
-        if !database.runtime.is_cancelled() {
-            state.schemas.insert(database.pool_key, cached);
-        }
-        Ok(schema)
     }
+    let schema = Arc::new(Schema::read(snapshot, &|| database.runtime.yield_blocking())?);
+    let mut reservation = database.account.create_reservation();
+    reservation.resize(schema.get_memory_bytes())?;
+    let cached = CachedSchema {
+        schema: schema.clone(),
+        transaction_id,
+        use_time,
+        previous_use_time: None,
+        _reservation: reservation,
+    };
+    let mut cache = database.cache.lock();
+    // `remove_database` follows the cancellation, and may have run already.
+    if !database.runtime.is_cancelled() {
+        cache.schema = Some(cached);
+    }
+    Ok(schema)
 }

@@ -15,6 +15,7 @@ use crate::activity::Activity;
 use crate::admission::{BacklogCounters, Permit, Queue};
 use crate::connection_pool::PoolKey;
 use crate::execution::MAX_DRY_RUNS_PER_DATABASE;
+use crate::retained_connections::DatabaseCache;
 use crate::stream_table::StreamTable;
 use crate::{EngineConfig, ErrorCode, SqlError, Volume, VolumeError};
 
@@ -68,6 +69,7 @@ pub(crate) struct Database {
     /// Cancelled when the volume is closed.
     pub runtime: Runtime,
     pub pool_key: PoolKey,
+    pub cache: Arc<Mutex<DatabaseCache>>,
     /// The last commit that may have changed the schema or its statistics. ANALYZE keeps the schema cookie.
     pub last_schema_change_id: AtomicU64,
     pub account: Arc<MemoryAccount>,
@@ -106,6 +108,7 @@ impl Database {
             stream_permits: Arc::new(Semaphore::new(config.max_streams_per_database)),
             runtime,
             pool_key,
+            cache: Arc::default(),
             last_schema_change_id: AtomicU64::new(0),
             account,
             activity: Activity::default(),

@@ -167,7 +167,7 @@ impl Engine {
         let Some(database) = self.databases.write().remove(&id) else { return };
         database.runtime.cancel();
         let streams = std::mem::take(&mut *database.streams.lock());
-        let connections = self.pool.remove_database(database.pool_key);
+        let connections = self.pool.remove_database(&database);
         self.runtime.spawn(Pool::Background, async move { drop((streams, connections)) });
     }
 

@@ -39,7 +39,7 @@ pub(crate) async fn run_expiry(runtime: Runtime, engine: Weak<Engine>) {
         engine.cursors.close_idle_cursors(now);
         if now >= throttling_start_time + THROTTLING_PERIOD {
             throttling_start_time = now;
-            engine.expire_databases();
+            engine.expire_databases(now);
         }
         engine.export_gauges();
     }
@@ -58,11 +58,13 @@ impl Engine {
         }
     }
 
-    fn expire_databases(&self) {
+    fn expire_databases(&self, now: Duration) {
+        let idle_time = now.saturating_sub(self.config.idle_timeout);
         let databases: Vec<_> =
             self.databases.read().iter().map(|(id, database)| (*id, database.clone())).collect();
         for (id, database) in databases {
             database.account.expire_violations();
+            database.cache.lock().schema.take_if(|cached| cached.use_time < idle_time);
             let is_unused = || {
                 database.account.get_used_bytes() == 0
                     && !database.account.is_throttled()

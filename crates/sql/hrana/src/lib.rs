@@ -10,5 +10,5 @@ pub use error_code::ErrorCode;
 pub use request::{
     BatchStep, Condition, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest,
 };
-pub use response::{Column, Error, ResponseWriter, StatementSummary};
+pub use response::{Column, Error, ResponseWriter, StatementSummary, encode_columns};
 pub use value::{Value, ValueRef};

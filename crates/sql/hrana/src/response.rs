@@ -9,6 +9,11 @@ use crate::ValueRef;
 use crate::value::encode_json;
 
 const MAX_MESSAGE_BYTES: usize = 2048;
+const INITIAL_CAPACITY_BYTES: usize = 1024;
+/// Enough for what usually follows the last large value of a response.
+const TAIL_BYTES: usize = 384;
+/// A body may keep this fraction of its size as spare capacity, which saves a copy.
+const SPARE_CAPACITY_DIVISOR: usize = 8;
 
 /// The failure of one stream request or batch step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -36,6 +41,12 @@ pub struct Column<'a> {
     pub name: Cow<'a, str>,
     #[serde(rename = "decltype")]
     pub declared_type: Option<Cow<'a, str>>,
+}
+
+pub fn encode_columns(columns: &[Column]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(INITIAL_CAPACITY_BYTES);
+    encode_json(&mut output, columns);
+    output
 }
 
 /// What follows a statement's rows. A cursor sends only the first two fields, as Hrana specifies.
@@ -73,7 +84,7 @@ impl ResponseWriter {
     /// Returns a writer for one batch, or for one `write_error`.
     pub fn for_cursor() -> Self {
         Self {
-            output: Vec::with_capacity(512),
+            output: Vec::with_capacity(INITIAL_CAPACITY_BYTES),
             is_cursor: true,
             step_errors: Vec::new(),
             step_index: 0,
@@ -189,18 +200,31 @@ impl ResponseWriter {
     }
 
     pub fn begin_statement(&mut self, columns: &[Column]) {
+        match columns {
+            [] => self.begin_encoded_statement(b"[]"),
+            _ => self.begin_encoded_statement(&encode_columns(columns)),
+        }
+    }
+
+    /// Like `begin_statement`, with the result of `encode_columns`.
+    pub fn begin_encoded_statement(&mut self, columns: &[u8]) {
         if self.is_cursor {
             self.write_field(r#"{"type":"step_begin","step":"#, &{ self.step_index });
-            self.write_field(r#","cols":"#, columns);
-            self.write("}\n");
-        } else {
-            self.write_field(r#"{"cols":"#, columns);
-            self.write(r#","rows":["#);
         }
+        self.write(if self.is_cursor { r#","cols":"# } else { r#"{"cols":"# });
+        self.output.extend_from_slice(columns);
+        self.write(if self.is_cursor { "}\n" } else { r#","rows":["# });
     }
 
     pub fn begin_row(&mut self) {
         self.write(if self.is_cursor { r#"{"type":"row","row":["# } else { "[" });
+    }
+
+    /// Makes room for a value of `size_bytes`, so that the end of the response does not double the buffer.
+    pub fn reserve_value(&mut self, size_bytes: usize) {
+        if size_bytes > self.output.capacity() - self.output.len() {
+            self.output.reserve(size_bytes + TAIL_BYTES);
+        }
     }
 
     pub fn write_value(&mut self, value: ValueRef) {
@@ -263,7 +287,10 @@ impl ResponseWriter {
             self.write_field(r#","base_url":"#, &base_url);
             self.write("}");
         }
-        self.output.shrink_to_fit();
+        let size_bytes = self.output.len();
+        if self.output.capacity() > size_bytes + size_bytes / SPARE_CAPACITY_DIVISOR {
+            self.output.shrink_to_fit();
+        }
         self.output
     }
 

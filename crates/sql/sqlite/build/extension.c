@@ -14,6 +14,7 @@ struct Expr;
 struct FKey;
 struct ExprList;
 struct Module;
+struct Pager;
 struct Parse;
 struct Select;
 struct SrcList;
@@ -40,6 +41,12 @@ typedef struct {
   const char *checkedParent;
 } FlotillaState;
 
+/* The argument of FLOTILLA_READ_COMMITTED_PAGE. `PageRead` in src/vfs.rs has the same layout. */
+typedef struct {
+  unsigned pageNumber;
+  char *buffer;
+} FlotillaPage;
+
 /* Set once, before `main`. `Hooks` in src/extension.rs has the same layout. */
 struct {
   int (*fillRandom)(void *buffer, int size);
@@ -60,6 +67,8 @@ struct {
 /* The limit on the total size of a function's arguments, in multiples of the limit on one value. */
 #define FLOTILLA_MAX_ARGUMENT_SIZE_FACTOR 8
 
+/* A file control of the main file. It reads a page as it was before the open transaction. */
+#define FLOTILLA_READ_COMMITTED_PAGE 1000
 #define FLOTILLA_MAX_MEMORY_JOURNAL_BYTES (128 << 10)
 /* SQLite's default takes four allocations for each page. With its headers, a chunk stays below 16 KiB. */
 #define FLOTILLA_JOURNAL_CHUNK_BYTES ((16 << 10) - 64)
@@ -85,6 +94,8 @@ struct {
 
 static int flotillaCheckProgress(struct sqlite3 *db);
 static void flotillaLimitJournal(struct sqlite3_vfs *vfs, struct sqlite3_file *file);
+static void flotillaOpenJournal(struct Pager *pager);
+static int flotillaEvictPage(struct Pager *pager, unsigned pageNumber);
 static int flotillaChargeSearch(struct Walker *walker);
 static int flotillaHasOversizedArguments(struct sqlite3_context *call);
 static void flotillaOpenVirtualTable(const struct sqlite3_module *module);
@@ -146,6 +157,7 @@ enum { FLOTILLA_STORED_EXPRESSION = 1, FLOTILLA_RECOMPUTED_EXPRESSION };
 #include "depth.c"
 #include "fingerprint.c"
 #include "libsql.c"
+#include "prefetch.c"
 #include "schema_expressions.c"
 #include "schema_queries.c"
 
@@ -169,6 +181,28 @@ static void flotillaLimitJournal(sqlite3_vfs *vfs, sqlite3_file *file){
                  | SQLITE_OPEN_DELETEONCLOSE;
   journal->nChunkSize = FLOTILLA_JOURNAL_CHUNK_BYTES;
   journal->nSpill = FLOTILLA_MAX_MEMORY_JOURNAL_BYTES;
+}
+
+static void flotillaOpenJournal(Pager *pager){
+  MemJournal *journal = (MemJournal*)pager->jfd;
+  int defaultChunkBytes = journal->nChunkSize;
+  flotillaLimitJournal(pager->pVfs, pager->jfd);
+  pager->flotillaOmitsJournalPages = journal->pVfs && !pager->tempFile;
+  if( pager->flotillaOmitsJournalPages ) journal->nChunkSize = defaultChunkBytes;
+}
+
+/*
+** Undoes the changes of a page in a complete rollback, after which the VFS discards the transaction's writes.
+** Returns 0, without effect, if the page is in use.
+*/
+static int flotillaEvictPage(Pager *pager, Pgno pageNumber){
+  PgHdr *page = sqlite3PagerLookup(pager, pageNumber);
+  if( page && sqlite3PcachePageRefcount(page)>1 ){
+    sqlite3PcacheRelease(page);
+    return 0;
+  }
+  if( page ) sqlite3PcacheDrop(page);
+  return 1;
 }
 
 static int flotillaHasOversizedArguments(sqlite3_context *call){

@@ -56,5 +56,10 @@ fn main() {
         build.define(option, "1");
     }
     build.file("build/extension.c").include(output_directory);
-    build.opt_level(2).debug(false).warnings(false).compile("flotilla_sqlite3");
+    build
+        .flag_if_supported("-mprfchw")
+        .opt_level(2)
+        .debug(false)
+        .warnings(false)
+        .compile("flotilla_sqlite3");
 }

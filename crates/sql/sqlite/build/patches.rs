@@ -43,6 +43,8 @@ pub const PATCHES: &[Patch] = &[
         "rc = sqlite3BtreeCopyFile(pMain, pTemp);",
         "if( db->xCommitCallback && db->xCommitCallback(db->pCommitArg) ) rc = SQLITE_INTERRUPT; else $0",
     ),
+    // After that copy it must not fail, and so does not commit its temporary file.
+    patch_unique("rc = sqlite3BtreeCommit(pTemp);", "if( pOut ) $0"),
     // The loops whose time is more than linear in their input. LIKE and GLOB:
     patch("struct compareInfo {", "u8 noCase;", "$0 sqlite3 *db;"),
     patch(
@@ -294,10 +296,44 @@ pub const PATCHES: &[Patch] = &[
         "$0 if( !db->autoCommit ) db->mDbFlags |= DBFLAG_SchemaChange;",
     ),
     // With `journal_mode = MEMORY`, a large journal moves to a temporary file, which can spill to disk.
-    patch("static int pager_open_journal(Pager *pPager){", "sqlite3MemJournalOpen(pPager->jfd);", "$0 flotillaLimitJournal(pPager->pVfs, pPager->jfd);"),
+    patch("static int pager_open_journal(Pager *pPager){", "sqlite3MemJournalOpen(pPager->jfd);", "$0 flotillaOpenJournal(pPager);"),
     patch_unique(
         "rc = sqlite3JournalOpen(pPager->pVfs, 0, pPager->sjfd, flags, nStmtSpill);",
         "$0 if( nStmtSpill<0 ) flotillaLimitJournal(pPager->pVfs, pPager->sjfd);",
+    ),
+    // The VFS has each page as it was before the transaction, so the main file's journal has only page numbers.
+    patch_unique("struct Pager {", "$0 u8 flotillaOmitsJournalPages;"),
+    patch_unique("((pPager->pageSize) + 8)", "(pPager->flotillaOmitsJournalPages ? 4 : $0)"),
+    patch(
+        "int pagerAddPageToRollbackJournal(PgHdr *pPg){",
+        "pData2 = pPg->pData;",
+        "if( pPager->flotillaOmitsJournalPages ){
+           pPg->flags |= PGHDR_NEED_SYNC;
+           rc = write32bits(pPager->jfd, iOff, pPg->pgno);
+           if( rc!=SQLITE_OK ) return rc;
+         }else{ $0",
+    ),
+    patch_unique("pPager->journalOff += 8 + pPager->pageSize;", "} pPager->journalOff += JOURNAL_PG_SZ(pPager);"),
+    patch(
+        "static int pager_playback_one_page(",
+        "rc = sqlite3OsRead(jfd,",
+        "int isOmitted = isMainJrnl && pPager->flotillaOmitsJournalPages; if( !isOmitted ) $0",
+    ),
+    patch("static int pager_playback_one_page(", "*pOffset += ", "$0isMainJrnl ? JOURNAL_PG_SZ(pPager) : "),
+    patch(
+        "static int pager_playback_one_page(",
+        "if( isMainJrnl ){",
+        "if( isOmitted ){
+           if( !isSavepnt && flotillaEvictPage(pPager, pgno) ) return SQLITE_OK;
+           rc = sqlite3OsFileControl(pPager->fd, FLOTILLA_READ_COMMITTED_PAGE, &(FlotillaPage){pgno, aData});
+           if( rc ) return rc;
+         }else $0",
+    ),
+    // So VACUUM need not fetch the pages that it overwrites. If it fails, it discards the whole page cache.
+    patch_unique(
+        "sqlite3PagerGet(pDestPager, iDest, &pDestPg, 0)",
+        "sqlite3PagerGet(pDestPager, iDest, &pDestPg,
+           iDest>1 && nSrcPgsz==nDestPgsz && pDestPager->flotillaOmitsJournalPages ? PAGER_GET_NOCONTENT : 0)",
     ),
     // See src/transaction_state.rs. SQLite's rollback hook omits some rollbacks of read transactions.
     patch_unique("if( db->xRollbackCallback && (inTrans", "db->flotilla.rollbackCount++; $0"),

@@ -15,12 +15,13 @@ use crate::context::Context;
 use crate::dropped_parents::DroppedParent;
 use crate::handle::open_handle;
 use crate::meter::Charge;
+use crate::prefetch::StateAddresses;
 use crate::renames::Rename;
 use crate::session::{
     CASE_SENSITIVE_LIKE, CONNECTION_PRAGMA_BITS, DEFAULT_SETTINGS, EXPLICIT_FOREIGN_KEYS,
     FOREIGN_KEYS, SETTING_NAMES, build_setting_query,
 };
-use crate::statement::{RawStatement, Statement};
+use crate::statement::{CachedStatement, RawStatement, Statement};
 use crate::{
     CancellationFlag, Error, MemoryAccount, PageChanges, Reuse, Schema, Session, Snapshot,
     VolumeError, extension, scope,
@@ -50,10 +51,11 @@ pub struct Usage {
 /// until `take_changes`.
 pub struct Connection {
     // Fields drop in this order: statements before the handle, and the handle before its context.
-    pub(crate) statements: RefCell<LruCache<Box<str>, RawStatement>>,
+    pub(crate) statements: RefCell<LruCache<Box<str>, CachedStatement>>,
     pub(crate) handle: rusqlite::Connection,
     pub(crate) context: Arc<Context>,
     pub(crate) schema: Arc<Schema>,
+    pub(crate) state_addresses: StateAddresses,
     pub(crate) initial_memory_bytes: usize,
     /// Only in debug builds.
     pub(crate) initial_fingerprint: u64,
@@ -96,6 +98,7 @@ impl Connection {
         context.file.borrow_mut().schema_cookie = Some(schema_cookie);
         let mut connection = Self {
             statements: RefCell::new(LruCache::new(STATEMENT_CACHE_CAPACITY)),
+            state_addresses: StateAddresses::new(&handle, &context),
             handle,
             context,
             schema,
@@ -231,8 +234,9 @@ impl Connection {
             let entry = self.statements.borrow_mut().remove_entry(sql);
             let (key, statement) = match entry {
                 Some(entry) => entry,
-                None => (sql.into(), RawStatement::prepare(self, sql)?),
+                None => (sql.into(), RawStatement::prepare(self, sql)?.into()),
             };
+            statement.raw.prefetch_program();
             return Ok(Statement::new(self, statement, Some(key)));
         }
         let prepare = || RawStatement::prepare(self, sql);

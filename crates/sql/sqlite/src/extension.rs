@@ -69,6 +69,7 @@ unsafe extern "C" {
         plan: *mut ffi::sqlite3_index_info,
         index: c_int,
     ) -> c_int;
+    pub(crate) fn flotilla_prefetch_statement(statement: *mut ffi::sqlite3_stmt);
     pub(crate) fn flotilla_clear_interrupt(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_end_implicit_transaction(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_end_read_transaction(handle: *mut ffi::sqlite3);

@@ -27,6 +27,8 @@ mod memory;
 mod meter;
 mod page_file;
 mod page_map;
+#[allow(unsafe_code)]
+mod prefetch;
 mod read_set;
 #[allow(unsafe_code)]
 mod regexp;

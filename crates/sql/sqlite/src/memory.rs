@@ -1,5 +1,7 @@
 //! Memory limits per database and per node (journal/tenant-isolation.md).
 
+use std::cmp::Ordering;
+use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -263,6 +265,26 @@ impl MemoryAccount {
         Ok(())
     }
 
+    fn try_move_base_bytes(&self, target: &Self, size_bytes: usize) -> bool {
+        // In the order of their addresses, since another thread may move memory the other way.
+        let (mut source_bytes, mut target_bytes) =
+            match ptr::from_ref(self).cmp(&ptr::from_ref(target)) {
+                Ordering::Less => (self.used_bytes.lock(), target.used_bytes.lock()),
+                Ordering::Equal => return true,
+                Ordering::Greater => {
+                    let target_bytes = target.used_bytes.lock();
+                    (self.used_bytes.lock(), target_bytes)
+                }
+            };
+        let is_base = *source_bytes <= self.max_base_bytes
+            && *target_bytes + size_bytes <= target.max_base_bytes.min(target.max_bytes);
+        if is_base {
+            *source_bytes -= size_bytes;
+            *target_bytes += size_bytes;
+        }
+        is_base
+    }
+
     fn release(&self, size_bytes: usize) {
         let mut used_bytes = self.used_bytes.lock();
         let (old_base, old_burst) = self.split_usage(*used_bytes);
@@ -289,6 +311,17 @@ impl Reservation {
 
     pub fn get_account(&self) -> &Arc<MemoryAccount> {
         &self.account
+    }
+
+    /// Changes the account. The size stays if it is base memory of both, which leaves the node's counters as they
+    /// are, and otherwise becomes 0.
+    pub(crate) fn move_to_account(&mut self, account: &Arc<MemoryAccount>) {
+        let is_moved = Arc::ptr_eq(&self.account.budget, &account.budget)
+            && self.account.try_move_base_bytes(account, self.size_bytes);
+        if !is_moved {
+            self.shrink(0);
+        }
+        self.account = account.clone();
     }
 
     /// Changes the size. Shrinking always succeeds.

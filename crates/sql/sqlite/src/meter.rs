@@ -54,7 +54,7 @@ impl Meter {
     /// Moves the memory to `account`. After an error, the caller drops the connection.
     pub fn set_account(&self, account: &Arc<MemoryAccount>) -> Result<(), MemoryLimitError> {
         let mut reservation = self.reservation.lock();
-        *reservation = account.create_reservation();
+        reservation.move_to_account(account);
         let result =
             reservation.resize(self.used_bytes.load(Relaxed).next_multiple_of(CHUNK_BYTES));
         self.reserved_bytes.store(reservation.get_size(), Relaxed);

@@ -28,6 +28,11 @@ struct Overlay {
 }
 
 impl Overlay {
+    fn read_page(&self, page_number: u32) -> Result<Option<Page>, VolumeError> {
+        // Most reads precede the first write.
+        self.page_count.map_or(Ok(None), |_| self.pages.read_page(page_number))
+    }
+
     fn set_page_count(&mut self, page_count: u32) {
         if self.page_count.is_some_and(|old_count| old_count > page_count) {
             self.pages.truncate(page_count + 1);
@@ -277,13 +282,14 @@ impl PageFile {
     }
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
-        for overlay in [&self.pending, &self.committed] {
-            // Most reads precede the first write.
-            if overlay.page_count.is_some()
-                && let Some(page) = overlay.pages.read_page(page_number)?
-            {
-                return Ok(page);
-            }
+        let page = self.pending.read_page(page_number)?;
+        page.map_or_else(|| self.read_committed_page(page_number), Ok)
+    }
+
+    /// Returns a page as it was before the open transaction.
+    pub fn read_committed_page(&self, page_number: u32) -> Result<Page, VolumeError> {
+        if let Some(page) = self.committed.read_page(page_number)? {
+            return Ok(page);
         }
         let snapshot = self.snapshot.as_ref().ok_or(VolumeError::Closed)?;
         if let Some(page) = self.first_page.get().filter(|_| page_number == 1) {

@@ -110,15 +110,15 @@ impl Connection {
     /// After an error, the caller drops the connection.
     pub fn attach(
         &mut self,
-        runtime: Runtime,
+        runtime: &Runtime,
         account: &Arc<MemoryAccount>,
         snapshot: Arc<dyn Snapshot>,
         schema: Arc<Schema>,
     ) -> Result<(), Error> {
-        self.context.runtime.replace(runtime);
         self.context.deadline.set(Duration::MAX);
         let is_same_database = Arc::ptr_eq(&self.schema, &schema);
         if !is_same_database {
+            self.context.runtime.replace(runtime.clone());
             // The time of a cache hit would show which SQL texts another tenant has run.
             self.statements.get_mut().clear();
             let cached_id = self.context.file.borrow().cached_transaction_id;
@@ -155,9 +155,9 @@ impl Connection {
         Ok(self.context.meter.set_account(account)?)
     }
 
-    /// Returns whether the cached pages are those of its database's commit `transaction_id`.
-    pub fn has_cache_of(&self, transaction_id: u64) -> bool {
-        self.context.file.borrow().cached_transaction_id == Some(transaction_id)
+    /// Returns the commit of its database to which the cached pages belong.
+    pub fn get_cached_transaction_id(&self) -> Option<u64> {
+        self.context.file.borrow().cached_transaction_id
     }
 
     /// Drops every page of a detached connection, which another database may then `attach`.

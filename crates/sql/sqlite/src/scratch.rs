@@ -11,7 +11,7 @@ use crate::{MemoryAccount, Page};
 /// Each file counts as at least the smaller of this size and this fraction of the quota, which so bounds the descriptors too.
 const MIN_FILE_BYTES: u64 = 64 << 20;
 const MIN_FILE_DIVISOR: u64 = 1024;
-/// A database may hold this multiple of its size limit. VACUUM needs three times its size.
+/// A database may hold this multiple of its size limit. VACUUM needs twice its size.
 const SIZE_LIMIT_FACTOR: u64 = 4;
 /// A sort can be much larger than a small database.
 const MIN_DATABASE_LIMIT_BYTES: u64 = 1 << 30;

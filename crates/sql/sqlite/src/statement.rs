@@ -6,12 +6,40 @@ use rusqlite::ffi;
 use rusqlite::types::ValueRef;
 
 use crate::like_guard::LikeGuard;
+use crate::meter::Charge;
 use crate::{Connection, Error, extension, scope};
 
+const MAX_ENCODED_COLUMN_BYTES: usize = 8 << 10;
+
 /// Owns a compiled statement. It must be dropped before its connection.
-pub(crate) struct RawStatement(pub *mut ffi::sqlite3_stmt);
+pub(crate) struct RawStatement(*mut ffi::sqlite3_stmt);
+
+/// A statement between its uses.
+pub(crate) struct CachedStatement {
+    pub raw: RawStatement,
+    columns: Option<EncodedColumns>,
+}
+
+struct EncodedColumns {
+    bytes: Box<[u8]>,
+    /// A recompilation may change the columns.
+    recompilation_count: c_int,
+    _charge: Charge,
+}
+
+impl From<RawStatement> for CachedStatement {
+    fn from(raw: RawStatement) -> Self {
+        Self { raw, columns: None }
+    }
+}
 
 impl RawStatement {
+    /// See `Connection::prefetch_state`.
+    pub fn prefetch_program(&self) {
+        // SAFETY: The statement is valid.
+        unsafe { extension::flotilla_prefetch_statement(self.0) };
+    }
+
     pub fn prepare(connection: &Connection, sql: &str) -> Result<Self, Error> {
         let size = c_int::try_from(sql.len())
             .map_err(|_| Error::new(ffi::SQLITE_TOOBIG, "statement too long"))?;
@@ -53,6 +81,7 @@ impl Drop for RawStatement {
 pub struct Statement<'a> {
     connection: &'a Connection,
     raw: RawStatement,
+    columns: Option<EncodedColumns>,
     /// The key under which the statement returns to the connection's cache.
     cache_key: Option<Box<str>>,
     /// Makes `'a` invariant, so that `bind` accepts no shorter lifetime.
@@ -62,10 +91,11 @@ pub struct Statement<'a> {
 impl<'a> Statement<'a> {
     pub(crate) fn new(
         connection: &'a Connection,
-        raw: RawStatement,
+        statement: impl Into<CachedStatement>,
         cache_key: Option<Box<str>>,
     ) -> Self {
-        Self { connection, raw, cache_key, bindings: std::marker::PhantomData }
+        let CachedStatement { raw, columns } = statement.into();
+        Self { connection, raw, columns, cache_key, bindings: std::marker::PhantomData }
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -101,6 +131,29 @@ impl<'a> Statement<'a> {
     pub fn get_declared_type(&self, index: usize) -> Option<Cow<'_, str>> {
         // SAFETY: SQLite checks the index. The type is valid until the next step.
         unsafe { convert_text(ffi::sqlite3_column_decltype(self.raw.0, index as c_int)) }
+    }
+
+    /// Returns the argument of `set_encoded_columns`, unless SQLite has recompiled the statement since.
+    pub fn get_encoded_columns(&self) -> Option<&[u8]> {
+        let columns = self.columns.as_ref()?;
+        (columns.recompilation_count == self.get_recompilation_count()).then_some(&columns.bytes)
+    }
+
+    /// Keeps the caller's description of the columns for the statement's later uses, if it is cached. Each name and
+    /// type is an allocation of its own, and so a cache miss.
+    pub fn set_encoded_columns(&mut self, bytes: &[u8]) {
+        if self.cache_key.is_some() && bytes.len() <= MAX_ENCODED_COLUMN_BYTES {
+            let mut _charge = Charge::new(self.connection.context.meter.clone());
+            _charge.grow_beyond_limit(bytes.len());
+            let recompilation_count = self.get_recompilation_count();
+            self.columns =
+                Some(EncodedColumns { bytes: bytes.into(), recompilation_count, _charge });
+        }
+    }
+
+    fn get_recompilation_count(&self) -> c_int {
+        // SAFETY: The statement is valid.
+        unsafe { ffi::sqlite3_stmt_status(self.raw.0, ffi::SQLITE_STMTSTATUS_REPREPARE, 0) }
     }
 
     pub fn bind(&mut self, index: usize, value: ValueRef<'a>) -> Result<(), Error> {
@@ -157,6 +210,13 @@ impl<'a> Statement<'a> {
     /// Returns a column of the current row.
     pub fn get_value(&self, index: usize) -> Result<ValueRef<'_>, Error> {
         let mut value = ValueRef::Null;
+        // SAFETY: The statement is valid, and SQLite checks the index.
+        let column_type = unsafe { ffi::sqlite3_column_type(self.raw.0, index as c_int) };
+        if !matches!(column_type, ffi::SQLITE_TEXT | ffi::SQLITE_BLOB) {
+            // SAFETY: The statement is valid, and the value borrows nothing.
+            let value = unsafe { read_column(self.raw.0, index) };
+            return Ok(value.expect("a number needs no allocation"));
+        }
         // SAFETY: The statement is valid, and cannot be stepped while the value is borrowed.
         self.connection.call(|| match unsafe { read_column(self.raw.0, index) } {
             Some(column) => {
@@ -217,7 +277,8 @@ impl Drop for Statement<'_> {
         context.has_call_committed.set(false);
         if let Some(key) = self.cache_key.take() {
             let raw = std::mem::replace(&mut self.raw, RawStatement(ptr::null_mut()));
-            self.connection.statements.borrow_mut().insert(key, raw);
+            let statement = CachedStatement { raw, columns: self.columns.take() };
+            self.connection.statements.borrow_mut().insert(key, statement);
         }
     }
 }

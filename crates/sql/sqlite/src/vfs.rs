@@ -17,6 +17,16 @@ pub(crate) const VFS_NAME: &CStr = c"flotilla";
 /// The Julian day of the Unix epoch, in milliseconds.
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 
+/// `FLOTILLA_READ_COMMITTED_PAGE` of `build/extension.c`.
+const READ_COMMITTED_PAGE: c_int = 1000;
+
+/// `FlotillaPage` of `build/extension.c`.
+#[repr(C)]
+struct PageRead {
+    page_number: u32,
+    buffer: *mut u8,
+}
+
 #[repr(C)]
 struct File {
     base: ffi::sqlite3_file,
@@ -265,8 +275,12 @@ unsafe extern "C" fn unlock_file(file: *mut ffi::sqlite3_file, level: c_int) -> 
 unsafe extern "C" fn control_file(
     file: *mut ffi::sqlite3_file,
     operation: c_int,
-    _: *mut c_void,
+    argument: *mut c_void,
 ) -> c_int {
+    if operation == READ_COMMITTED_PAGE {
+        // SAFETY: The file is open, and the patch passes this type.
+        return unsafe { read_committed_page(file, &*argument.cast()) };
+    }
     // `xSync` is no commit point: it also fires on a rollback, and before a commit's truncation.
     if operation != ffi::SQLITE_FCNTL_COMMIT_PHASETWO {
         return ffi::SQLITE_NOTFOUND;
@@ -280,6 +294,24 @@ unsafe extern "C" fn control_file(
                 context.has_call_committed.set(is_nested == 0);
                 context.file.borrow_mut().commit()?;
             }
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+/// # Safety
+/// `file` is the open main file, and the buffer of `read` has the size of a page.
+unsafe fn read_committed_page(file: *mut ffi::sqlite3_file, read: &PageRead) -> c_int {
+    // SAFETY: The caller guarantees it.
+    unsafe {
+        access_file(file, ffi::SQLITE_IOERR_READ, |context, _| {
+            // Only the drop of a connection rolls back outside its scope. It needs no page, and must not block.
+            if scope::with_context(|current| ptr::eq(current, context)) != Some(true) {
+                return Ok(ffi::SQLITE_IOERR_READ);
+            }
+            let page = context.file.borrow().read_committed_page(read.page_number)?;
+            context.record_rollback_work(page.len())?;
+            read.buffer.copy_from_nonoverlapping(page.as_ptr(), page.len());
             Ok(ffi::SQLITE_OK)
         })
     }

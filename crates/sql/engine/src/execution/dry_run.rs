@@ -66,7 +66,7 @@ impl Engine {
             self.runtime.spawn_blocking(Box::new(move || {
                 if !database.runtime.is_cancelled() {
                     run_and_discard(&engine, &database, &job, session);
-                    drop(engine.pool.remove_database(database.pool_key));
+                    drop(engine.pool.remove_database(&database));
                 }
                 drop(permits);
             }));

@@ -428,7 +428,7 @@ impl<'a> Execution<'a> {
         }
         // The connection returns before the lock, so that the next writer can use it.
         if let Some(connection) = stream.connection.take_if(|connection| must_release(connection)) {
-            engine.pool.release_connection(database.pool_key, connection, now);
+            engine.pool.release_connection(database, connection, now);
         }
         let is_writing =
             stream.connection.as_ref().is_some_and(|connection| connection.is_writing());

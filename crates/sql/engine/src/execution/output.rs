@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use flotilla_budget::attach_reservation;
-use flotilla_hrana::{Column, Error, ResponseWriter, ValueRef};
+use flotilla_hrana::{Column, Error, ResponseWriter, ValueRef, encode_columns};
 use flotilla_runtime::Runtime;
 use flotilla_sqlite::{Reservation, Statement};
 
@@ -22,7 +22,7 @@ pub(super) struct Output<'a> {
     pub writer: ResponseWriter,
     pub streamer: Option<Box<Streamer<'a>>>,
     pub work: Work,
-    runtime: Runtime,
+    runtime: &'a Runtime,
     reservation: Reservation,
     max_bytes: usize,
 }
@@ -35,13 +35,13 @@ pub(super) fn get_columns<'a>(statement: &'a Statement) -> Vec<Column<'a>> {
     (0..statement.get_column_count()).map(get_column).collect()
 }
 
-impl Output<'_> {
-    pub fn new(endpoint: Endpoint, database: &Database, max_bytes: usize) -> Self {
+impl<'a> Output<'a> {
+    pub fn new(endpoint: Endpoint, database: &'a Database, max_bytes: usize) -> Self {
         Self {
             writer: endpoint.create_writer(),
             streamer: None,
             work: Work::default(),
-            runtime: database.runtime.clone(),
+            runtime: &database.runtime,
             reservation: database.account.create_reservation(),
             max_bytes,
         }
@@ -57,6 +57,35 @@ impl Output<'_> {
         }
     }
 
+    /// Begins the result of `statement`, after its first step.
+    pub fn write_columns(
+        &mut self,
+        statement: &mut Statement,
+        has_row: bool,
+    ) -> Result<(), Failure> {
+        if statement.get_column_count() == 0 {
+            self.writer.begin_statement(&[]);
+            return Ok(());
+        }
+        // A write that has ended cannot fail any more. `check_total_size` bounds its columns.
+        let may_fail = has_row || statement.is_read_only();
+        if let Some(columns) = statement.get_encoded_columns() {
+            if may_fail {
+                self.reserve(columns.len())?;
+            }
+            self.writer.begin_encoded_statement(columns);
+            return Ok(());
+        }
+        let columns = get_columns(statement);
+        if may_fail {
+            self.reserve_columns(&columns)?;
+        }
+        let columns = encode_columns(&columns);
+        self.writer.begin_encoded_statement(&columns);
+        statement.set_encoded_columns(&columns);
+        Ok(())
+    }
+
     pub fn write_row(&mut self, statement: &Statement) -> Result<(), Failure> {
         self.writer.begin_row();
         for index in 0..statement.get_column_count() {
@@ -67,13 +96,15 @@ impl Output<'_> {
                 flotilla_sqlite::ValueRef::Text(text) => ValueRef::Text(text),
                 flotilla_sqlite::ValueRef::Blob(blob) => ValueRef::Blob(blob),
             };
-            self.reserve(match value {
+            let size_bytes = match value {
                 // The exact size takes a pass over the text, which is worthwhile only for long ones.
                 ValueRef::Text(text) if text.len() <= 256 => {
                     ValueRef::Null.get_max_encoded_size() + text.len() * MAX_BYTES_PER_TEXT_BYTE
                 }
                 _ => value.get_max_encoded_size(),
-            })?;
+            };
+            self.reserve(size_bytes)?;
+            self.writer.reserve_value(size_bytes);
             self.writer.write_value(value);
         }
         self.writer.end_row();

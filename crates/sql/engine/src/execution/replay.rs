@@ -94,7 +94,7 @@ impl ReplayStart {
         let is_same_stream =
             connection.is_writing() && connection.save_session().ok()? == response.session;
         connection.roll_back().ok()?;
-        engine.pool.release_connection(database.pool_key, connection, now);
+        engine.pool.release_connection(database, connection, now);
         let (body, _reservation) = output.finish(response.baton, response.base_url, false);
         let is_equal =
             is_same_stream && split_at_durations(&body).eq(split_at_durations(response.body));

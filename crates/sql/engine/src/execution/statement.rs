@@ -284,12 +284,7 @@ fn write_rows(
     let mut has_row = statement.step()?;
     let mut write_result = || {
         if request.is_some() {
-            let columns = output::get_columns(&statement);
-            // A write that has ended cannot fail any more. `check_total_size` bounds its columns.
-            if has_row || statement.is_read_only() {
-                output.reserve_columns(&columns)?;
-            }
-            output.writer.begin_statement(&columns);
+            output.write_columns(&mut statement, has_row)?;
         }
         while has_row {
             if request.is_some_and(|request| request.returns_rows) {

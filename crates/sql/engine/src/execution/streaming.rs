@@ -112,7 +112,7 @@ impl Execution<'_> {
             connection.release_snapshot(|| volume.get_latest_snapshot());
         }
         if let Some(connection) = stream.connection.take_if(|connection| must_release(connection)) {
-            engine.pool.release_connection(database.pool_key, connection, now);
+            engine.pool.release_connection(database, connection, now);
         }
         stream
             .write_lock

@@ -1,8 +1,5 @@
 //! A busy database keeps its connection, whose cached pages never show another state.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_engine::{EngineConfig, VolumeError};
@@ -12,12 +9,7 @@ use crate::support::*;
 const MIB: usize = 1 << 20;
 
 fn count_page_reads(client: &Client) -> usize {
-    let read_count = Arc::new(AtomicUsize::new(0));
-    let hook_count = read_count.clone();
-    client.volume.set_read_hook(Some(Box::new(move || _ = hook_count.fetch_add(1, Relaxed))));
-    client.open_stream().execute(COUNT);
-    client.volume.set_read_hook(None);
-    read_count.load(Relaxed)
+    client.open_stream().count_page_reads(|stream| drop(stream.execute(COUNT)))
 }
 
 fn create_busy_database(first_client: &Client, database_id: u128) -> Client {
@@ -73,4 +65,28 @@ fn retained_connections_stay_within_their_capacity() {
     assert!((MIB..3 * MIB).contains(&memory_bytes), "{memory_bytes}");
     assert_eq!(count_page_reads(&clients[199]), 0);
     assert_ne!(count_page_reads(&clients[0]), 0);
+}
+
+#[test]
+fn eviction_spares_a_database_that_was_admitted_first_and_is_still_busy() {
+    let config = EngineConfig { retained_connection_bytes: 2 * MIB, ..Default::default() };
+    let first_client = Client::with_config(config);
+    let busy_client = create_busy_database(&first_client, 1);
+    for id in 2..200 {
+        first_client.platform.advance_clock(Duration::from_millis(1));
+        create_busy_database(&first_client, id);
+        assert_eq!(count_page_reads(&busy_client), 0, "after database {id}");
+    }
+}
+
+#[test]
+fn cached_statement_reports_its_columns_after_a_recompilation() {
+    let mut client = Client::with_table();
+    let query = "SELECT * FROM items";
+    let results = client
+        .send_statements(&["BEGIN", "ALTER TABLE items ADD other", query, query, "ROLLBACK", query])
+        .results;
+    let count_columns =
+        |index: usize| results[index]["response"]["result"]["cols"].as_array().unwrap().len();
+    assert_eq!([2, 3, 5].map(count_columns), [2, 2, 1]);
 }

@@ -134,6 +134,39 @@ fn small_transactions_create_no_file() {
 }
 
 #[test]
+fn journal_has_no_copy_of_a_committed_page() {
+    let Fixture { mut client, space, .. } = create_filled_fixture();
+    client.execute_all(&["BEGIN", UPDATE_TABLE]);
+    assert!(space.get_used_bytes() <= client.volume.read_file().len() as u64, "{space:?}");
+}
+
+#[test]
+fn vacuum_reads_no_free_page() {
+    let Fixture { mut client, .. } = create_filled_fixture();
+    client.execute_all(&[FILL_TABLE, "DELETE FROM items WHERE rowid <= 24000"]);
+    let read_count = client.count_page_reads(|client| drop(client.execute("VACUUM")));
+    let page_count: usize = client.execute("PRAGMA page_count").parse().unwrap();
+    assert!(read_count < page_count * 5 / 4, "{read_count} reads for {page_count} pages");
+    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+}
+
+/// A connection is also dropped by threads that must not wait for the store.
+#[test]
+fn complete_rollback_reads_only_the_first_page_and_a_drop_reads_none() {
+    for rolls_back_by_drop in [false, true] {
+        let Fixture { mut client, space, .. } = create_filled_fixture();
+        // The commit leaves page 1 in a scratch file, and so the connection without a copy of it.
+        client.send_statements(&[FILL_TABLE, "BEGIN", UPDATE_TABLE]);
+        let read_count = client.count_page_reads(|client| match rolls_back_by_drop {
+            true => client.advance_clock_until(|| space.get_used_bytes() == 0),
+            false => drop(client.execute("ROLLBACK")),
+        });
+        assert!(read_count <= usize::from(!rolls_back_by_drop), "{read_count}");
+        assert_eq!(client.open_stream().execute(COUNT_UPDATED), "0");
+    }
+}
+
+#[test]
 fn timeout_rolls_back_a_spilled_statement() {
     let Fixture { mut client, .. } = create_filled_fixture();
     client.platform.schedule_clock_advance(200, 10 * EngineConfig::default().statement_timeout);
@@ -147,7 +180,9 @@ fn unreadable_or_damaged_file_fails_only_its_transaction() {
     for is_damaged in [false, true] {
         for last_statement in ["COMMIT", "PRAGMA integrity_check", "ROLLBACK TO point"] {
             let Fixture { mut client, faults, .. } = create_filled_fixture();
-            client.execute_all(&["BEGIN", "SAVEPOINT point", UPDATE_TABLE]);
+            // Only pages that the transaction has already changed go into a journal.
+            let update_again = UPDATE_TABLE.replace("'x'", "'y'");
+            client.execute_all(&["BEGIN", UPDATE_TABLE, "SAVEPOINT point", &update_again]);
             let fault = if is_damaged { &faults.flips_bits } else { &faults.fails_reads };
             fault.store(true, Relaxed);
             let error = client.execute_error(last_statement);

@@ -167,6 +167,15 @@ impl Client {
         format_error(&self.send_statements(&[sql]).results[0])
     }
 
+    pub fn count_page_reads(&mut self, function: impl FnOnce(&mut Self)) -> usize {
+        let read_count = Arc::new(AtomicUsize::new(0));
+        let hook_count = read_count.clone();
+        self.volume.set_read_hook(Some(Box::new(move || _ = hook_count.fetch_add(1, Relaxed))));
+        function(self);
+        self.volume.set_read_hook(None);
+        read_count.load(Relaxed)
+    }
+
     /// Advances the clock in steps that let the engine's timers fire, until `condition` holds.
     #[track_caller]
     pub fn advance_clock_until(&self, condition: impl Fn() -> bool) {
