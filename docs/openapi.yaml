@@ -11,6 +11,7 @@ servers:
 tags:
   - { name: Admin, description: "Databases, tokens and nodes" }
   - { name: Hrana, description: "SQL, in libSQL's client protocol" }
+  - { name: Replicas, description: "The sync protocols of Turso and libSQL" }
   - { name: Monitoring, description: "Health, metrics and version" }
 security:
   - adminToken: []
@@ -415,6 +416,59 @@ paths:
   /v1/batch: *stateless_path
   /db/{name}/v1/execute: { parameters: *name, post: *stateless }
   /db/{name}/v1/batch: { parameters: *name, post: *stateless }
+  /pull-updates:
+    post: &pull_updates
+      tags: [Replicas]
+      summary: Get the pages that have changed since a revision, for Turso's sync client
+      security: &any_token [{ adminToken: [] }, { databaseToken: [] }]
+      requestBody: { content: { application/protobuf: {} } }
+      responses:
+        "200": { description: "A header and the pages, each after its length", content: { application/protobuf: {} } }
+        default: *error
+  /db/{name}/pull-updates: { parameters: *name, post: *pull_updates }
+  /info:
+    get: &info
+      tags: [Replicas]
+      summary: Get the generation for a new libSQL replica
+      security: *any_token
+      responses:
+        "200": { description: The field current_generation, content: { application/json: { schema: { type: object } } } }
+        default: *error
+  /db/{name}/info: { parameters: *name, get: *info }
+  /export/{generation}:
+    parameters: [&generation { name: generation, in: path, required: true, schema: { type: integer } }]
+    get: &replica_file
+      tags: [Replicas]
+      summary: Get the first file of a libSQL replica
+      security: *any_token
+      responses:
+        "200": { description: A SQLite file, content: { application/octet-stream: {} } }
+        default: *error
+  /db/{name}/export/{generation}:
+    parameters: [{ $ref: "#/components/parameters/Name" }, *generation]
+    get: *replica_file
+  /sync/{generation}/{start}/{end}:
+    parameters:
+      - *generation
+      - &start { name: start, in: path, required: true, schema: { type: integer, minimum: 1 } }
+      - &end { name: end, in: path, required: true, schema: { type: integer } }
+    get: &frames
+      tags: [Replicas]
+      summary: Get one transaction that brings a libSQL replica up to date
+      security: *any_token
+      responses:
+        "200": { description: "WAL frames from start on, regardless of end", content: { application/octet-stream: {} } }
+        "400": { description: "There are none, and the field generation has the replica's last one" }
+        default: *error
+    post: &push
+      tags: [Replicas]
+      summary: Refuse pushed pages
+      security: *any_token
+      responses: { "403": *error }
+  /db/{name}/sync/{generation}/{start}/{end}:
+    parameters: [{ $ref: "#/components/parameters/Name" }, *generation, *start, *end]
+    get: *frames
+    post: *push
   /v2: &probe_path
     get: &probe
       tags: [Hrana]

@@ -72,6 +72,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [The CPU time of a SQL job](sql-cpu.md)
 - [The serial section of one database](hot-database.md)
 - [Tenant isolation](tenant-isolation.md)
+- [Replicas on clients](client-replicas.md)
 - [Usage totals](usage.md)
 - [The default for foreign keys](foreign-key-default.md)
 - [libSQL's functions and vector indexes](libsql-functions.md)

@@ -9,7 +9,7 @@ use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorCode, Timestamp};
+use crate::{ErrorCode, PullOperation, PullReply, Timestamp};
 
 pub const DEFAULT_MAX_SIZE_BYTES: u64 = 10 << 30;
 pub const MAX_SIZE_BYTES_RANGE: RangeInclusive<u64> = 64 << 10..=100 << 30;
@@ -134,6 +134,7 @@ pub enum Operation {
         baton: String,
     },
     History(HistoryOperation),
+    Pull(PullOperation),
 }
 
 /// The steps of a restore, with those of an export and an import between them.
@@ -226,6 +227,7 @@ pub enum Reply {
     Import {
         transfer: TransferId,
     },
+    Pull(PullReply),
 }
 
 impl Reply {

@@ -224,11 +224,17 @@ impl SqlBody {
     }
 }
 
-/// Reads the JSON body of an admin request, whatever its content type. No body means `{}`.
-pub async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T, ApiError> {
+/// Reads a body without SQL, which is small.
+pub async fn read_control_body(body: Body) -> Result<Vec<u8>, ApiError> {
     let mut buffer = RequestBuffer::new_control();
     fill_buffer(&mut buffer, &mut BodyReader::new(body)).await?;
-    let bytes = if buffer.bytes.is_empty() { b"{}" } else { &buffer.bytes[..] };
+    Ok(buffer.into_parts().0)
+}
+
+/// Reads the JSON body of an admin request, whatever its content type. No body means `{}`.
+pub async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T, ApiError> {
+    let bytes = read_control_body(body).await?;
+    let bytes = if bytes.is_empty() { b"{}" } else { &bytes[..] };
     serde_json::from_slice(bytes).map_err(|error| {
         ApiError::from_invalid_request(format!("the request body is invalid: {error}"))
     })

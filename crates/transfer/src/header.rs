@@ -82,6 +82,10 @@ impl FileHeader {
     }
 }
 
+pub fn convert_to_wal_mode(first_page: &mut [u8]) {
+    first_page[JOURNAL_VERSIONS_OFFSET..][..2].fill(2);
+}
+
 /// Returns a one-page SQLite file without tables, which stands for a database that has no pages.
 pub fn create_empty_file(page_size: u32) -> Vec<u8> {
     const LEAF_TABLE_PAGE_TYPE: u8 = 13;

@@ -24,12 +24,12 @@ mod vfs;
 pub use completeness::{DumpCheck, FileCheck};
 pub use dump::{Splitter, Statement, read_text, restore_dump, write_dump};
 pub use error::TransferError;
-pub use header::create_empty_file;
+pub use header::{convert_to_wal_mode, create_empty_file};
 pub use local::LocalInput;
 pub use modules::{LIST_VIRTUAL_TABLES, describe_missing_module};
 pub use sandbox::Supervisor;
 pub use service::{
-    Export, ExportFormat, ImportOptions, ImportResult, RequestExecutor, TEMPORARY_FILE_PREFIX,
-    TransferConfig, Transfers, set_temporary_directory,
+    EntryStream, Export, ExportFormat, ImportOptions, ImportResult, RequestExecutor,
+    TEMPORARY_FILE_PREFIX, TransferConfig, Transfers, set_temporary_directory,
 };
 pub use vector::{VectorScan, export_vector_indexes};

@@ -43,6 +43,8 @@ SUITES = {
     "python-version-1": ("python", [*PYTEST, "test_version_1.py"]),
     "rust": ("rust", [*CARGO_TEST, "--test", "libsql"]),
     "javascript-failover": ("javascript", [*NODE, "failover.test.ts"]),
+    "javascript-replicas": ("javascript", [*NODE, "replica.test.ts"]),
+    "python-replicas": ("python", [*PYTEST, "test_replica.py"]),
     "owner-routing": ("javascript", [*NODE, "owner-routing.test.ts"]),
     "stalls": ("javascript", [*NODE, "stalls.test.ts"]),
     "frozen-owner": ("javascript", [*NODE, "frozen-owner.test.ts"]),

@@ -5,19 +5,11 @@ import { setTimeout } from "node:timers/promises";
 
 import { createClient } from "@libsql/client";
 
-import { createDatabase, createObserver, getNodePid, queryColumn } from "./fixture.ts";
+import { createDatabase, createObserver, getNodePid, isRunning, queryColumn } from "./fixture.ts";
 import { startHaproxy } from "./haproxy.ts";
 
 const CLIENT_COUNT = 120;
 const PAUSE_MS = 300;
-
-function isRunning(pid: number): boolean {
-  try {
-    return process.kill(pid, 0);
-  } catch {
-    return false;
-  }
-}
 
 test("a drain closes each WebSocket in a pause between its requests", async () => {
   const database = await createDatabase();

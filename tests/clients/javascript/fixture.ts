@@ -75,6 +75,14 @@ export function getNodePid(nodeIndex: number): number {
   return JSON.parse(process.env.FLOTILLA_NODES ?? "[]").at(nodeIndex).pid;
 }
 
+export function isRunning(pid: number): boolean {
+  try {
+    return process.kill(pid, 0);
+  } catch {
+    return false;
+  }
+}
+
 export async function freezeProcess(pid: number, durationMs: number): Promise<void> {
   process.kill(pid, "SIGSTOP");
   await setTimeout(durationMs);

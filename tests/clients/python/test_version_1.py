@@ -1,10 +1,8 @@
-"""Clients of /v1/execute and /v1/batch, and of the protocols that are not served."""
+"""Clients of /v1/execute and /v1/batch."""
 
 from collections.abc import Callable
-from pathlib import Path
 
 import django
-import libsql
 import libsql_client
 import pytest
 from django.conf import settings
@@ -51,12 +49,3 @@ def test_django_libsql_backend_is_refused_where_it_would_lose_writes(database: D
     with connection.cursor() as cursor:
         cursor.execute("SELECT x'', x'ff', x'00ff', x'616263'")
         assert cursor.fetchall() == [(b"", b"\xff", b"\x00\xff", b"abc")]
-
-
-@pytest.mark.parametrize("is_offline", [False, True])
-def test_embedded_replica_is_unsupported(
-    database: Database, tmp_path: Path, is_offline: bool
-) -> None:
-    path, url = str(tmp_path / "replica.db"), database.urls[0]
-    with pytest.raises(ValueError, match="does not support embedded replicas"):
-        libsql.connect(path, sync_url=url, auth_token=database.token, offline=is_offline).sync()

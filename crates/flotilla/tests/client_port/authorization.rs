@@ -13,14 +13,15 @@ use crate::{check_error, configure_cluster, count_items, create_token, start_clu
 const BILLING_TOKEN: &str = "read-only-admin-token";
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 
-/// The body is a write, on each SQL route. An export and the usage take no fields.
+/// The body is a write, on each SQL route. An export, a pull and the usage take no fields.
 async fn send_write(client: &Client, token: Option<&str>, method: &str, path: &str) -> Response {
     let mut body = build_pipeline(&[INSERT]);
     body["batch"] = json!({"steps": [{"stmt": {"sql": INSERT}}]});
     body["stmt"] = json!({"sql": INSERT});
     let (client, headers) = (client.with_token(token), [("x-namespace", "app")]);
     let body = if path.ends_with("/export") || path.ends_with("/usage") { json!({}) } else { body };
-    client.send_request(method, path, &headers, body.to_string()).await.unwrap()
+    let body = if path.ends_with("/pull-updates") { String::new() } else { body.to_string() };
+    client.send_request(method, path, &headers, body).await.unwrap()
 }
 
 async fn check_socket_tokens(client: &Client, path: &str, other_token: &str, read_token: &str) {
@@ -46,12 +47,16 @@ async fn every_route_checks_its_documented_tokens() {
     let other_token = create_token(&client, "other", json!({"access": "rw"})).await;
     let write_token = create_token(&client, "app", json!({"access": "rw"})).await;
     let read_token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let generation = client.get_json("/db/app/info").await.unwrap()["current_generation"].as_u64();
+    // The generation before that of an export has every page.
+    let generation = (generation.unwrap() - 1).to_string();
     let info = client.describe_database("app").await.unwrap();
 
     let document: Value =
         serde_saphyr::from_str(include_str!("../../../../docs/openapi.yaml")).unwrap();
     for (template, operations) in document["paths"].as_object().unwrap() {
         let path = template.replace("{name}", "app").replace("{target}", "copy");
+        let path = path.replace("{generation}", &generation).replace("{start}/{end}", "1/129");
         for method in ["GET", "POST", "PUT", "PATCH", "DELETE"] {
             println!("{method} {path}");
             let send = |token| send_write(&client, token, method, &path);
@@ -77,7 +82,8 @@ async fn every_route_checks_its_documented_tokens() {
                     check_error(&send(Some(BILLING_TOKEN)).await, 403, "FORBIDDEN");
                 }
                 if security.to_string().contains("databaseToken") {
-                    let expected_status = if method == "GET" { 200 } else { 403 };
+                    let expected_status =
+                        if method == "GET" || path.ends_with("/pull-updates") { 200 } else { 403 };
                     assert_eq!(send(Some(&read_token)).await.status, expected_status);
                 } else {
                     check_error(&send(Some(&read_token)).await, 403, "FORBIDDEN");

@@ -14,6 +14,7 @@ mod options;
 mod overload;
 mod oversized_requests;
 mod replaced_owner;
+mod replicas;
 mod request_buffers;
 mod restrictions;
 mod revoked_tokens;

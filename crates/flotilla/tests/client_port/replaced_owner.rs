@@ -160,3 +160,19 @@ fn check_no_answer(results: Vec<Result<Response>>) {
     let answers: Vec<_> = results.iter().flatten().map(Response::get_text).collect();
     assert_eq!(answers, [""; 0]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_owner_answers_no_pull_from_its_old_state() {
+    let (cluster, client) = start_cluster(configure_cluster(3).with_peer_proxies()).await;
+    let generation = client.get_json("/db/app/info").await.unwrap()["current_generation"].clone();
+    let (old_owner, survivor) = replace_owner(&cluster).await;
+    survivor.execute_sql("app", &["INSERT INTO items VALUES (1)"]).await.unwrap();
+    let old_owner = old_owner.with_timeout(Duration::from_secs(2));
+    let frames_path = format!("/db/app/sync/{generation}/1/129");
+    let requests =
+        [("POST", "/db/app/pull-updates"), ("GET", "/db/app/export/1"), ("GET", &frames_path)];
+    let pulls = requests.map(|(method, path)| old_owner.send_request(method, path, &[], ""));
+    for response in join_all(pulls).await.into_iter().flatten() {
+        assert!(response.status >= 500, "{}", response.status);
+    }
+}

@@ -86,16 +86,12 @@ async fn only_sql_routes_allow_other_origins() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replication_and_sync_are_reported_as_unsupported() {
+async fn grpc_replication_is_reported_as_unsupported() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    for path in ["/info", "/db/app/export/1", "/db/app/sync/1/1/129", "/pull-updates"] {
-        let response = client.send_request("GET", path, &[], "").await.unwrap();
-        assert!(check_error(&response, 400, "UNSUPPORTED").contains("embedded replicas"));
-    }
     let path = "/db/app/wal_log.ReplicationLog/Hello";
     let response = client.send_request("POST", path, &[], "").await.unwrap();
     assert_eq!(response.headers["grpc-status"], "12");
-    assert!(response.headers["grpc-message"].to_str().unwrap().contains("embedded replicas"));
+    assert!(response.headers["grpc-message"].to_str().unwrap().contains("not over gRPC"));
 }
 #[tokio::test(flavor = "multi_thread")]
 async fn dump_route_returns_sql_that_sqlite_restores() {

@@ -164,7 +164,7 @@ async fn failed_requests_count_in_the_usage_the_metrics_and_top() {
         .execute_sql("app", &["INSERT INTO items SELECT value FROM generate_series(1, 1000)"])
         .await
         .unwrap();
-    let large_query = format!("SELECT max({})", ["randomblob(30000000)"; 20].join(", "));
+    let large_query = format!("SELECT max({})", ["zeroblob(30000000) || ''"; 20].join(", "));
     let error = client.execute_sql("app", &[&large_query]).await.unwrap_err();
     assert!(error.to_string().contains("SQLITE_NOMEM"), "{error}");
     configure_database(&client, json!({"statement_timeout_ms": 500})).await;

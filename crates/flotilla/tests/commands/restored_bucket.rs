@@ -39,3 +39,25 @@ async fn token_of_the_abandoned_history_stays_invalid_and_revokes_no_other() {
     run_query(&restored, &abandoned_token).await.expect_failure(1, "revoked");
     run_query(&restored, &create_token(&restored).await).await.expect_success();
 }
+
+/// Changes a row, and returns the response to a Turso replica with `revision`.
+async fn pull_after_change(harness: &Harness, row_id: u32, revision: &[u8]) -> Vec<u8> {
+    let client = harness.cluster.get_client(0);
+    client
+        .execute_sql("created", &[&format!("DELETE FROM rows WHERE id = {row_id}")])
+        .await
+        .unwrap();
+    let body = [&[3 << 3 | 2, revision.len() as u8], revision].concat();
+    let response = client.send_request("POST", "/db/created/pull-updates", &[], body).await;
+    response.unwrap().require_success().unwrap().body.into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn turso_replica_of_the_abandoned_history_gets_every_page() {
+    let bootstrap = pull_after_change(&restore_backup().await, 1, b"").await;
+    // The revision follows the length of the header, its key and its own length.
+    let revision = &bootstrap[3..][..bootstrap[2].into()];
+    // The database has the same id and the same number of commits.
+    let response = pull_after_change(&restore_backup().await, 2, revision).await;
+    assert_eq!(response.len() / 4096, bootstrap.len() / 4096);
+}

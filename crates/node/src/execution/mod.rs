@@ -9,6 +9,7 @@ mod gate;
 mod history;
 mod keyed_outcomes;
 mod phases;
+mod pulls;
 mod rate_limiter;
 mod restrictions;
 mod sql;
@@ -29,6 +30,7 @@ use flotilla_shard::{DatabaseLease, Shard, ShardContext};
 use futures::future::BoxFuture;
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
@@ -55,6 +57,7 @@ pub(crate) struct Executor {
     attempts: Attempts,
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
+    small_pull_permits: Semaphore,
     rate_limiter: RateLimiter,
     pub recent_failures: RecentFailures,
     /// Locked during each creation and deletion.
@@ -127,6 +130,7 @@ impl Executor {
             attempts: Attempts::default(),
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
+            small_pull_permits: Semaphore::new(pulls::MAX_CONCURRENT_SMALL_PULLS),
             rate_limiter: RateLimiter::default(),
             recent_failures: RecentFailures::new(),
             recent_deletions: Mutex::new(RecentDeletions::new(config.max_issuer_skew)),
@@ -266,6 +270,7 @@ impl Execution {
             Operation::EndTransfer { transfer } => self.end_transfer(transfer),
             Operation::AbortTransaction { ref baton } => self.abort_transaction(baton).await,
             Operation::History(operation) => self.execute_history_operation(operation).await,
+            Operation::Pull(operation) => self.execute_pull(operation).await,
         }
     }
 }
@@ -282,5 +287,6 @@ fn is_allowed(request: &Request) -> bool {
                 | BeginExport
                 | ReadExport { .. }
                 | EndTransfer { .. }
+                | Pull(_)
         )
 }

@@ -61,6 +61,10 @@ impl Execution {
             return Ok(());
         }
         self.check_blocks(database, Access::ReadOnly)?;
+        self.charge_request(database)
+    }
+
+    pub(super) fn charge_request(&self, database: &DatabaseMetadata) -> Result<(), Failure> {
         self.create_rate_charge(database).map_or(Ok(()), |charge| self.apply_rate_charge(&charge))
     }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES, is_valid_page_size};
 use flotilla_pages::{Layer, PageError, Version};
 use flotilla_runtime::Pool;
-use flotilla_shard::{EarlierVersion, NewDatabase, ShardError, VersionChoice, VersionPin};
+use flotilla_shard::{
+    EarlierVersion, NewDatabase, PageList, ShardError, VersionChoice, VersionPin,
+};
 use parking_lot::Mutex;
 
 use super::Execution;
@@ -23,6 +25,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 pub(super) enum Content {
     Export(Arc<VersionPin>),
     EarlierExport(EarlierVersion, Timestamp),
+    Pull(Arc<VersionPin>, Arc<PageList>),
     Import { page_size: u32, layers: BTreeMap<u32, Arc<Layer>> },
 }
 
@@ -31,7 +34,7 @@ impl Content {
         match self {
             Self::Export(pin) => pin.get_version(),
             Self::EarlierExport(earlier, _) => Some(earlier.version.clone()),
-            Self::Import { .. } => None,
+            Self::Pull(..) | Self::Import { .. } => None,
         }
     }
 }
@@ -53,7 +56,7 @@ impl Transfers {
     }
 }
 
-fn report_lost_transfer() -> Failure {
+pub(super) fn report_lost_transfer() -> Failure {
     NodeError::new(ErrorCode::TransferLost, "the transfer has expired, or the database has moved")
         .into()
 }
@@ -225,7 +228,7 @@ impl Execution {
         })
     }
 
-    fn add_transfer(&self, content: Content) -> Result<TransferId, Failure> {
+    pub(super) fn add_transfer(&self, content: Content) -> Result<TransferId, Failure> {
         let (runtime, database) = (&self.executor.runtime, self.request.database.clone());
         let mut transfers = self.executor.transfers.0.lock();
         let is_admin = matches!(self.request.credential, Credential::Admin);
@@ -247,7 +250,7 @@ impl Execution {
         Ok(id)
     }
 
-    fn access_transfer<T>(
+    pub(super) fn access_transfer<T>(
         &self,
         id: TransferId,
         access: impl FnOnce(&mut Content) -> Option<T>,

@@ -8,6 +8,7 @@ mod history;
 mod hrana;
 mod monitoring;
 mod stateless;
+mod sync;
 mod transfer;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .merge(admin::build_routes())
         .merge(history::build_routes())
         .merge(monitoring::build_routes())
+        .merge(sync::build_routes())
         .merge(transfer::build_routes())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
@@ -81,8 +83,8 @@ fn split_session_url(uri: &Uri) -> Option<(Uri, SessionState)> {
 
 /// Scripts of other origins may read the error, which can be about the URL of a SQL route.
 async fn refuse_path(method: Method, uri: Uri) -> Response {
-    const UNSUPPORTED: &str = "Flotilla does not support embedded replicas or sync: connect to the \
-                               database's URL directly, without a sync URL";
+    const UNSUPPORTED: &str = "Flotilla syncs replicas over HTTP, not over gRPC. A client tries gRPC after an error \
+                               of /info, so check the database's URL, its token and its restrictions";
     if method == Method::OPTIONS {
         return cors::answer_preflight().await.into_response();
     }
@@ -103,9 +105,6 @@ async fn refuse_path(method: Method, uri: Uri) -> Response {
                 let content_type = ("content-type", "application/grpc-web+proto");
                 return [content_type, ("grpc-status", "12"), ("grpc-message", UNSUPPORTED)]
                     .into_response();
-            }
-            "info" | "export" | "sync" | "pull-updates" => {
-                ApiError::new(ErrorCode::Unsupported, UNSUPPORTED)
             }
             _ => report_missing_route(path),
         },

@@ -29,6 +29,7 @@ pub enum ErrorCode {
     OutOfMemory,
     Overloaded,
     QueueTimeout,
+    ReplicaInvalid,
     RequestTimeout,
     RequestTooLarge,
     ResponseTooLarge,

@@ -103,6 +103,12 @@ impl Version {
         self.changed_pages.read_page(page_number, |transaction_id, _| transaction_id).unwrap_or(0)
     }
 
+    /// Returns the last change of each page that is in no layer, with that page, if it is after `transaction_id`.
+    pub fn list_changes(&self, transaction_id: u64) -> Vec<(u64, u32)> {
+        let pages = self.changed_pages.list_pages(1..=u32::MAX, transaction_id);
+        pages.into_iter().map(|((page_number, id), _)| (id, page_number)).collect()
+    }
+
     pub(crate) fn find_changed_page(&self, page_number: u32) -> Option<PageContent> {
         self.changed_pages.read_page(page_number, |_, page| page.content.clone())
     }

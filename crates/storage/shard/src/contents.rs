@@ -156,7 +156,8 @@ impl ShardContents {
             (Change::Unchanged, Some(_)) => {}
             (Change::Usage { totals }, Some(database)) => database.metadata.usage = totals,
             (Change::Sync { generation }, Some(database)) => {
-                database.metadata.sync_generation = generation
+                database.metadata.sync_generation = generation;
+                database.record_inherited_state();
             }
             (Change::Delete, Some(database)) => {
                 self.deletions.push(describe_event(&name, database, sequence, unix_time_ms, false));
@@ -169,6 +170,7 @@ impl ShardContents {
                 database.get_version_for_replay().apply_diffs(page_count, diffs, reservation)?;
                 self.backlog.count_pages(database);
                 database.metadata.record_commit(unix_time_ms, record_bytes as u64);
+                database.record_inherited_state();
             }
             (
                 Change::Replace { transaction_id, page_count, layers, pack_sizes },
@@ -183,6 +185,7 @@ impl ShardContents {
                 *database.get_version_for_replay() = database.stored.clone();
                 self.backlog.count_pages(database);
                 database.metadata.record_commit(unix_time_ms, record_bytes as u64);
+                database.record_inherited_state();
             }
         }
         self.backlog.add_record(sequence, backlog_bytes, charge);

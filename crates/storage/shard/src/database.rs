@@ -8,6 +8,8 @@ use flotilla_format::{DatabaseEntry, DatabaseMetadata, Lsn, Payload, Receipt};
 use flotilla_pages::{PackSet, Version, VersionSummary};
 use tokio::sync::oneshot;
 
+use crate::sync::SyncState;
+
 /// A database as of its last logged record, which may not be durable yet.
 #[derive(Clone)]
 pub struct DatabaseView<V = VersionSummary> {
@@ -44,11 +46,13 @@ pub(crate) struct Database {
     /// Is charged for this owner's commits, but not for replayed ones: a busy database must be able to
     /// commit after a takeover.
     pub account: Arc<Account>,
+    /// Set if the database has ever had a replica on a client.
+    pub sync: Option<Box<SyncState>>,
 }
 
 impl Database {
     pub fn new(metadata: DatabaseMetadata, version: Version, account: Arc<Account>) -> Self {
-        Self {
+        let mut database = Self {
             metadata,
             stored: version.clone(),
             counted_page_bytes: 0,
@@ -57,7 +61,10 @@ impl Database {
             unlogged: VecDeque::new(),
             metadata_lsn: Lsn::ZERO,
             account,
-        }
+            sync: None,
+        };
+        database.record_inherited_state();
+        database
     }
 
     pub fn from_entry(packs: &PackSet, budget: &Arc<WriteBudget>, entry: &DatabaseEntry) -> Self {
@@ -118,6 +125,7 @@ impl Database {
     /// Moves the latest version onto the layers of `stored` and returns its predecessor. Older versions keep their
     /// layers until they are freed, which happens within a store round trip.
     pub fn rebase(&mut self, stored: Version) -> Arc<Version> {
+        self.record_snapshot(stored.transaction_id);
         self.stored = stored;
         let latest = match (self.unlogged.back_mut(), self.logged.back_mut()) {
             (Some(commit), _) => &mut commit.version,

@@ -25,6 +25,7 @@ mod scheduler;
 mod shard;
 mod snapshot;
 mod snapshot_policy;
+mod sync;
 mod usage;
 mod watermark;
 
@@ -43,3 +44,4 @@ pub use release::Grant;
 pub use replica::Replica;
 pub use scheduler::OwnedShards;
 pub use shard::{NewDatabase, Shard, ShardError};
+pub use sync::{FramePosition, PageList, ReplicaPosition, Revision, SyncPlan};

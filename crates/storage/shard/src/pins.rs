@@ -8,6 +8,7 @@ use flotilla_format::{DatabaseId, DatabaseName};
 use flotilla_pages::Version;
 use parking_lot::Mutex;
 
+use crate::shard::ShardState;
 use crate::{Shard, ShardError};
 
 /// A younger pin is never revoked. Writes wait three times as long before they fail.
@@ -25,6 +26,8 @@ pub struct VersionPin {
 #[derive(Clone, Copy)]
 pub enum VersionChoice {
     Durable,
+    /// The one that the database's metadata describes.
+    Logged,
     Latest,
 }
 
@@ -62,14 +65,24 @@ impl Shard {
         id: DatabaseId,
         choice: VersionChoice,
     ) -> Result<Arc<VersionPin>, ShardError> {
+        self.create_pin(&mut *self.lock_if_serving()?, name, id, choice)
+    }
+
+    pub(crate) fn create_pin(
+        &self,
+        state: &mut ShardState,
+        name: &DatabaseName,
+        id: DatabaseId,
+        choice: VersionChoice,
+    ) -> Result<Arc<VersionPin>, ShardError> {
         let creation_time = self.context.runtime.get_monotonic_time();
-        let mut state = self.lock_if_serving()?;
         let database = state.get_database(name, id)?;
         let account = database.account.clone();
         let version = match choice {
             VersionChoice::Durable => {
                 database.get_durable_version(self.context.log.get_durable_lsn())
             }
+            VersionChoice::Logged => database.get_logged_version(),
             VersionChoice::Latest => database.get_latest_version(),
         };
         let pin = Arc::new(VersionPin {

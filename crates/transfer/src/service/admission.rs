@@ -7,6 +7,7 @@ use flotilla_runtime::Runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::TransferConfig;
+use super::regions::CONCURRENT_REGION_COUNT;
 use crate::TransferError;
 
 #[derive(Clone, Copy)]
@@ -18,6 +19,8 @@ pub(super) enum TransferKind {
     TokenStream,
     /// Depends on no client, so it does not wait for those that do.
     Fork,
+    /// Of a replica. It holds one region, a quarter of what the others do.
+    Pull,
 }
 
 /// The transfers of one kind.
@@ -34,6 +37,7 @@ pub(super) struct Admission {
     admin_exports: Queue,
     token_streams: Queue,
     forks: Queue,
+    pulls: Queue,
 }
 
 impl Admission {
@@ -59,6 +63,10 @@ impl Admission {
             admin_exports,
             token_streams: create_queue(create_export_gates(), config.idle_timeout),
             forks: create_queue(vec![create_gate(config.max_running_count)], config.timeout),
+            pulls: create_queue(
+                vec![create_gate(config.max_running_count * CONCURRENT_REGION_COUNT)],
+                config.idle_timeout,
+            ),
         }
     }
 
@@ -73,6 +81,7 @@ impl Admission {
             TransferKind::AdminExport => &self.admin_exports,
             TransferKind::TokenStream => &self.token_streams,
             TransferKind::Fork => &self.forks,
+            TransferKind::Pull => &self.pulls,
         };
         let acquisition = async {
             let mut permits = vec![queue.admission.clone().try_acquire_owned().ok()?];

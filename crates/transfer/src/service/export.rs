@@ -163,7 +163,7 @@ async fn download_file(job: &Job, source: ExportSource) -> Result<TemporaryFile,
 }
 
 /// Returns the chunks that `produce` sends, followed by its error, if any.
-fn spawn_producer<F>(
+pub(super) fn spawn_producer<F>(
     guard: JobGuard,
     produce: impl FnOnce(mpsc::Sender<Bytes>) -> F,
 ) -> BoxStream<'static, Result<Bytes, NodeError>>

@@ -5,6 +5,7 @@ mod directory;
 mod export;
 mod import;
 mod job;
+mod pull;
 mod regions;
 mod restore;
 
@@ -23,6 +24,7 @@ pub(crate) use directory::find_checksums;
 pub use directory::{TEMPORARY_FILE_PREFIX, set_temporary_directory};
 pub use export::{Export, ExportFormat};
 pub use import::{ImportOptions, ImportResult};
+pub use pull::EntryStream;
 
 /// Executes a request on the owner of its database.
 #[async_trait]

@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, DatabaseName, REGION_BYTES};
 use flotilla_node::{
-    DatabaseInfo, EarlierState, ErrorCode, HistoryOperation, NodeError, Operation, Reply,
-    TransferId,
+    DatabaseInfo, EarlierState, ErrorCode, HistoryOperation, NodeError, Operation, PullReply,
+    Reply, TransferId,
 };
 use flotilla_runtime::Pool;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -70,29 +70,40 @@ impl RegionSource for FileSource {
 }
 
 /// A transfer on an owner, which is ended when this is dropped.
-struct OwnerTransfer {
+pub(super) struct OwnerTransfer {
     job: Arc<Job>,
-    database: DatabaseName,
-    id: TransferId,
+    pub database: DatabaseName,
+    pub id: TransferId,
 }
 
 impl OwnerTransfer {
-    /// Sends `BeginExport` or `BeginImport`. The request completes even if the job is cancelled, since
-    /// the transfer could not be ended without its id, and would count against the owner's limits.
     async fn begin_transfer(
         job: &Arc<Job>,
         database: &DatabaseName,
         operation: Operation,
     ) -> Result<(Self, Reply), NodeError> {
+        let (transfer, reply) = Self::begin_optional_transfer(job, database, operation).await?;
+        Ok((transfer.ok_or_else(|| create_reply_error("BeginExport or BeginImport"))?, reply))
+    }
+
+    /// Sends an operation that may begin a transfer. The request completes even if the job is cancelled, since
+    /// the transfer could not be ended without its id, and would count against the owner's limits.
+    pub async fn begin_optional_transfer(
+        job: &Arc<Job>,
+        database: &DatabaseName,
+        operation: Operation,
+    ) -> Result<(Option<Self>, Reply), NodeError> {
         let (task_job, database) = (job.clone(), database.clone());
         let task = async move {
             let reply =
                 task_job.send_repeatable_request(&database, operation, Bytes::new()).await?;
-            let (Reply::Export { transfer: id, .. } | Reply::Import { transfer: id }) = reply
+            let (Reply::Export { transfer: id, .. }
+            | Reply::Import { transfer: id }
+            | Reply::Pull(PullReply::Transfer(_, id))) = reply
             else {
-                return Err(create_reply_error("BeginExport or BeginImport"));
+                return Ok((None, reply));
             };
-            Ok((Self { job: task_job, database, id }, reply))
+            Ok((Some(Self { job: task_job, database, id }), reply))
         };
         job.process_runtime.run_on(Pool::Background, task).await
     }
@@ -215,7 +226,7 @@ pub(super) fn extract_info(reply: Reply) -> Result<DatabaseInfo, NodeError> {
     }
 }
 
-fn create_reply_error(operation: &str) -> NodeError {
+pub(super) fn create_reply_error(operation: &str) -> NodeError {
     NodeError::new(
         ErrorCode::TransferFailed,
         format!("the owner sent an invalid reply to {operation}"),

@@ -13,6 +13,7 @@ mod schema_change;
 mod statement;
 mod streaming;
 mod transaction;
+mod turso_push;
 
 use std::cell::LazyCell;
 use std::sync::Arc;
@@ -295,7 +296,8 @@ impl<'a> Execution<'a> {
                     .is_none_or(|condition| condition.evaluate(&step_outcomes, is_autocommit))
             {
                 self.output.writer.begin_step(index);
-                let error = separate_failure(self.execute(statement))?;
+                let result = self.check_turso_push(index, &statement.sql);
+                let error = separate_failure(result.and_then(|()| self.execute(statement)))?;
                 self.output.writer.end_step(error.as_ref());
                 step_outcomes.push(Some(error.is_none()));
                 // The client's own last step must not end a transaction that its application expects to continue.

@@ -1,0 +1,339 @@
+//! Replicas of both sync protocols, as plain arrays of pages that are compared with the database's export.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::ensure;
+use flotilla_testkit::{
+    CacheState, Client, Cluster, PullRequest, Replica, Response, SyncProtocol, wait_until,
+};
+use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
+use futures::future::{join, join_all};
+use prost::Message;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+
+use crate::{check_error, configure_cluster, configure_database, create_token, start_cluster};
+
+const PAGE_BYTES: usize = 4096;
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+
+async fn send_pull(client: &Client, request: PullRequest) -> Response {
+    client.send_request("POST", "/db/app/pull-updates", &[], request.encode_to_vec()).await.unwrap()
+}
+
+async fn send_get(client: &Client, route: &str) -> Response {
+    client.send_request("GET", &format!("/db/app/{route}"), &[], "").await.unwrap()
+}
+
+fn create_replicas() -> [Replica; 2] {
+    [SyncProtocol::Turso, SyncProtocol::Libsql].map(|protocol| Replica::new(protocol, "app"))
+}
+
+/// Pulls, and compares the result with the database, which nothing else writes to. Returns the pulled pages.
+async fn pull_and_compare(replica: &mut Replica, client: &Client) -> usize {
+    let page_count = replica.pull(client).await.unwrap();
+    replica.compare_with_export(client).await.unwrap();
+    page_count
+}
+
+async fn get_pull_error(replica: &mut Replica, client: &Client) -> String {
+    replica.pull(client).await.unwrap_err().to_string()
+}
+
+fn count_items(replica: &Replica) -> i64 {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("replica.db");
+    std::fs::write(&path, &replica.file).unwrap();
+    let connection = rusqlite::Connection::open(path).unwrap();
+    assert_eq!(
+        connection.query_row("PRAGMA integrity_check", [], |row| row.get(0)),
+        Ok("ok".to_owned())
+    );
+    connection.query_row("SELECT count(*) FROM items", [], |row| row.get(0)).unwrap()
+}
+
+async fn pull_both(replicas: &mut [Replica; 2], client: &Client) -> [usize; 2] {
+    [
+        pull_and_compare(&mut replicas[0], client).await,
+        pull_and_compare(&mut replicas[1], client).await,
+    ]
+}
+
+async fn insert_pages(client: &Client, page_count: usize) {
+    let sql =
+        format!("INSERT INTO items SELECT randomblob(4000) FROM generate_series(1, {page_count})");
+    client.execute_sql("app", &[&sql]).await.unwrap();
+}
+
+async fn wait_for_snapshot(cluster: &Cluster) {
+    let check_backlog = || async {
+        ensure!(cluster.sum_metric(r#"flotilla_write_budget_bytes{kind="pages"}"#).await? == 0.0);
+        Ok(())
+    };
+    // The gauge follows a commit by one tick of the scheduler.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    wait_until("all pages are in layers", check_backlog).await.unwrap();
+}
+
+/// Returns a client of a node that does not own `app`, and the owner's index.
+async fn avoid_owner(cluster: &Cluster) -> (Client, usize) {
+    let owner_index = cluster.find_owner("app", 0).await.unwrap().index;
+    (cluster.get_client((owner_index + 1) % cluster.get_nodes().len()), owner_index)
+}
+
+fn choose_statement(random: &mut StdRng) -> String {
+    let (count, number) = (random.random_range(1..400), random.random_range(0..3));
+    match random.random_range(0..12) {
+        0..=2 => {
+            format!("INSERT INTO items SELECT randomblob(3000) FROM generate_series(1, {count})")
+        }
+        3..=5 => {
+            format!("UPDATE items SET value = randomblob({count}) WHERE rowid % 400 = {count}")
+        }
+        6 | 7 => format!("DELETE FROM items WHERE rowid % 3 = {number}"),
+        8 => format!("CREATE INDEX IF NOT EXISTS index_{number} ON items (length(value))"),
+        9 => format!("DROP INDEX IF EXISTS index_{number}"),
+        10 => "VACUUM".to_owned(),
+        _ => INSERT.to_owned(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_equal_the_database_after_each_pull_under_random_changes_and_faults() {
+    let config = configure_cluster(2).with_node_flag("--snapshot-period", "500ms");
+    let (cluster, mut client) = start_cluster(config).await;
+    let mut random = StdRng::seed_from_u64(1);
+    let mut replicas = Vec::from_iter((0..3).flat_map(|_| create_replicas()));
+    let mut restore_time = SystemTime::now();
+    for round in 1..=120 {
+        client.execute_sql("app", &[&choose_statement(&mut random)]).await.unwrap();
+        match round % 40 {
+            10 | 30 => {
+                let owner_index;
+                (client, owner_index) = avoid_owner(&cluster).await;
+                let owner = cluster.get_node(owner_index);
+                match round % 40 {
+                    10 => owner.kill(),
+                    _ => assert!(owner.terminate().await.unwrap().success()),
+                }
+                owner.start(CacheState::Deleted).await.unwrap();
+                cluster.wait_until_settled().await.unwrap();
+            }
+            15 => restore_time = SystemTime::now() + Duration::from_millis(1),
+            20 => {
+                let body = json!({"timestamp": humantime::format_rfc3339_millis(restore_time).to_string()});
+                client
+                    .post_json("/v1/namespaces/app/restore", &body)
+                    .await
+                    .unwrap()
+                    .require_success()
+                    .unwrap();
+            }
+            _ => {}
+        }
+        // Each pair lags more than the one before it.
+        for (index, replica) in replicas.iter_mut().enumerate() {
+            if random.random_range(0..[1, 4, 15][index / 2]) == 0 {
+                pull_and_compare(replica, &client).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pull_has_only_the_changed_pages_across_snapshots_and_for_turso_across_owners() {
+    let (cluster, client) = start_cluster(configure_cluster(2)).await;
+    insert_pages(&client, 3000).await;
+    let mut replicas = create_replicas();
+    let [page_count, libsql_page_count] = pull_both(&mut replicas, &client).await;
+    assert!(page_count > 3000 && libsql_page_count == page_count);
+    assert_eq!(pull_both(&mut replicas, &client).await, [0, 0]);
+    for row_id in [7, 2900] {
+        client
+            .execute_sql(
+                "app",
+                &[&format!("UPDATE items SET value = randomblob(4000) WHERE rowid = {row_id}")],
+            )
+            .await
+            .unwrap();
+        wait_for_snapshot(&cluster).await;
+    }
+    assert_eq!(pull_both(&mut replicas, &client).await, [3, 3]);
+
+    // The successor replays commits on both sides of the replica's position.
+    let (client, owner_index) = avoid_owner(&cluster).await;
+    let fault =
+        Fault::new(FaultEffect::Hang).with_kind(RequestKind::Put).with_class(KeyClass::Layers);
+    cluster.get_store().add_fault(fault).await.unwrap();
+    let update = "UPDATE items SET value = randomblob(4000) WHERE rowid = 9";
+    client.execute_sql("app", &[update]).await.unwrap();
+    assert_eq!(pull_both(&mut replicas, &client).await, [2, 2]);
+    client.execute_sql("app", &[update]).await.unwrap();
+    cluster.get_node(owner_index).kill();
+    assert_eq!(pull_both(&mut replicas, &client).await, [2, page_count]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_of_a_deleted_database_gets_every_page_or_an_error() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    client.execute_sql("app", &[INSERT]).await.unwrap();
+    let [mut turso, mut libsql] = create_replicas();
+    pull_and_compare(&mut turso, &client).await;
+    pull_and_compare(&mut libsql, &client).await;
+    client.delete_database("app").await.unwrap();
+    assert!(get_pull_error(&mut turso, &client).await.contains("DATABASE_NOT_FOUND"));
+    client.create_database("app").await.unwrap();
+    let mut replicas = create_replicas();
+    assert_eq!(pull_and_compare(&mut turso.clone(), &client).await, 1);
+    assert_eq!(pull_both(&mut replicas, &client).await, [1, 1]);
+    // The same number of commits as its namesake.
+    for sql in ["CREATE TABLE items (value)", "INSERT INTO items VALUES (2)"] {
+        client.execute_sql("app", &[sql]).await.unwrap();
+    }
+    assert_eq!(pull_and_compare(&mut turso, &client).await, 2);
+    pull_both(&mut replicas, &client).await;
+    assert!(get_pull_error(&mut libsql, &client).await.contains("delete its files"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_pulls_of_a_busy_database_end_and_have_each_acknowledged_commit() {
+    let (_cluster, client) = start_cluster(configure_cluster(2)).await;
+    insert_pages(&client, 600).await;
+    let (is_stopped, row_count) = (AtomicBool::new(false), AtomicI64::new(600));
+    let write_rows = async |_| {
+        while !is_stopped.load(Relaxed) {
+            client.execute_sql("app", &[INSERT]).await.unwrap();
+            row_count.fetch_add(1, Relaxed);
+        }
+    };
+    let pull_repeatedly = async |mut replica: Replica| {
+        for _ in 0..10 {
+            let min_count = row_count.load(Relaxed);
+            let pull = tokio::time::timeout(Duration::from_secs(60), replica.pull(&client));
+            assert!(pull.await.expect("the pull ends").is_ok());
+            assert!(count_items(&replica) >= min_count);
+        }
+    };
+    // More replicas than an owner has transfers for one database's tokens.
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let tenant = client.with_token(Some(&token));
+    let bootstrap = async |mut replica: Replica| {
+        assert!(replica.pull(&tenant).await.is_ok());
+        pull_repeatedly(replica).await
+    };
+    let pull_all = async {
+        join_all((0..8).flat_map(|_| create_replicas()).map(bootstrap)).await;
+        is_stopped.store(true, Relaxed);
+    };
+    join(join_all((0..32).map(write_rows)), pull_all).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_generation_is_followed_by_another() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    insert_pages(&client, 1500).await;
+    let ([_, mut replica], mut generations) = (create_replicas(), BTreeSet::new());
+    for _ in 0..16 {
+        client.execute_sql("app", &["UPDATE items SET value = randomblob(4000)"]).await.unwrap();
+        pull_and_compare(&mut replica, &client).await;
+        generations.insert(replica.generation);
+    }
+    assert_eq!(generations.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_poll_ends_at_the_next_commit_or_at_its_timeout() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let [mut replica, _] = create_replicas();
+    pull_and_compare(&mut replica, &client).await;
+    let revision = replica.revision;
+    let poll = |long_poll_timeout_ms| {
+        send_pull(
+            &client,
+            PullRequest {
+                client_revision: revision.clone(),
+                long_poll_timeout_ms,
+                ..Default::default()
+            },
+        )
+    };
+    let start_time = Instant::now();
+    assert!(
+        poll(300).await.body.len() < PAGE_BYTES
+            && start_time.elapsed() >= Duration::from_millis(300)
+    );
+    let write_row = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        client.execute_sql("app", &[INSERT]).await.unwrap();
+    };
+    assert!(join(poll(60_000), write_row).await.0.body.len() > PAGE_BYTES);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pulls_obey_restrictions_and_count_as_requests() {
+    let (_cluster, client) = start_cluster(configure_cluster(2)).await;
+    insert_pages(&client, 300).await;
+    let tenant =
+        client.with_token(Some(&create_token(&client, "app", json!({"access": "ro"})).await));
+    let count_requests =
+        async || client.describe_database("app").await.unwrap()["request_count"].as_u64().unwrap();
+    let (mut replicas, initial_count) = (create_replicas(), count_requests().await);
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    assert!(replicas[0].pull(&tenant).await.is_ok());
+    assert_eq!(count_requests().await, initial_count + 1);
+    let pull_twice =
+        join(send_get(&tenant, "info"), send_pull(&tenant, PullRequest::default())).await;
+    assert!([pull_twice.0.status, pull_twice.1.status].contains(&429));
+
+    configure_database(&client, json!({"max_requests_per_second": 0})).await;
+    pull_both(&mut replicas, &tenant).await;
+    configure_database(&client, json!({"block_reads": true})).await;
+    for replica in &mut replicas {
+        assert!(get_pull_error(replica, &client).await.contains("BLOCKED"));
+    }
+    configure_database(&client, json!({"block_reads": false})).await;
+    client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    for replica in &mut replicas {
+        assert!(get_pull_error(replica, &tenant).await.contains("UNAUTHORIZED"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unsupported_and_invalid_pulls_name_their_cause() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let request =
+        PullRequest { server_query_selector: "SELECT 1".to_owned(), ..Default::default() };
+    assert!(
+        check_error(&send_pull(&client, request).await, 400, "UNSUPPORTED")
+            .contains("partial sync")
+    );
+    let response = client.send_request("POST", "/db/app/pull-updates", &[], "{}").await.unwrap();
+    check_error(&response, 400, "BAD_REQUEST");
+    let generation =
+        client.get_json("/db/app/info").await.unwrap()["current_generation"].as_u64().unwrap();
+    for route in ["sync/x/1/2", "sync/1/0/2", "sync/4294967296/1/2"] {
+        check_error(&send_get(&client, route).await, 400, "BAD_REQUEST");
+    }
+    for route in [format!("sync/{generation}/4294967295/0"), format!("sync/{}/1/2", generation + 1)]
+    {
+        check_error(&send_get(&client, &route).await, 409, "REPLICA_INVALID");
+    }
+
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("small-pages.db");
+    rusqlite::Connection::open(&path)
+        .unwrap()
+        .execute_batch("PRAGMA page_size = 512; CREATE TABLE t (a)")
+        .unwrap();
+    client.delete_database("app").await.unwrap();
+    let import =
+        client.send_request("POST", "/v1/namespaces/app/import", &[], std::fs::read(path).unwrap());
+    import.await.unwrap().require_success().unwrap();
+    for mut replica in create_replicas() {
+        assert!(get_pull_error(&mut replica, &client).await.contains("pages of 512"));
+    }
+}

@@ -1,0 +1,252 @@
+//! Finds the pages that a client's replica lacks. `journal/client-replicas.md` has the reasons.
+//!
+//! The answer for any state that this owner cannot place among its ancestors is every page.
+
+mod change_index;
+mod frames;
+
+use std::sync::Arc;
+
+use flotilla_format::{Change, DatabaseId, DatabaseName};
+use flotilla_pages::Version;
+use serde::{Deserialize, Serialize};
+
+use self::change_index::ChangeIndex;
+pub use self::frames::FramePosition;
+use self::frames::{FramePositions, Generation};
+use crate::database::Database;
+use crate::shard::ShardState;
+use crate::{Shard, ShardError, VersionChoice, VersionPin};
+
+/// A commit. After a repair or a recovery has dropped one, a later one has its id, but not its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct CommitIdentity {
+    transaction_id: u64,
+    unix_time_ms: u64,
+    written_bytes: u64,
+}
+
+/// The state that a replica has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    database_id: DatabaseId,
+    commit: CommitIdentity,
+    /// The `SyncState::id` that issued it.
+    issuer_id: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ReplicaPosition {
+    /// `None` for a replica without pages.
+    Revision(Option<Revision>),
+    Frames(FramePosition),
+}
+
+/// The pages of one response, in their order. The first page is repeated as padding.
+#[derive(Default)]
+pub struct PageList {
+    padding_count: u32,
+    /// Ascending, or `None` for all pages.
+    selection: Option<Vec<u32>>,
+    selected_count: u32,
+}
+
+impl PageList {
+    pub fn get_count(&self) -> u32 {
+        self.padding_count + self.selected_count
+    }
+
+    /// Returns the page numbers from `start_index` on, which never decrease.
+    pub fn iterate_from(&self, start_index: u32) -> impl Iterator<Item = u32> {
+        (start_index..self.get_count()).map(|index| match index.checked_sub(self.padding_count) {
+            None => 1,
+            Some(index) => self.selection.as_ref().map_or(index + 1, |pages| pages[index as usize]),
+        })
+    }
+}
+
+/// It may be shown after `Shard::wait_until_durable`.
+pub enum SyncPlan {
+    /// `pages` bring the replica to `pin`. They are none if it has that state.
+    Pages { pin: Arc<VersionPin>, revision: Revision, pages: PageList },
+    /// The pages exceed `max_page_count`.
+    TooManyPages,
+    /// The replica has all frames of its generation, and continues if this one is higher.
+    EndOfGeneration(u32),
+    /// No owner of this database has issued the position.
+    ForeignPosition,
+}
+
+/// What an owner knows for the replicas of one loaded database.
+pub(crate) struct SyncState {
+    /// Random. It is `None` until the first pull.
+    id: Option<u64>,
+    /// Ascending. The state at the load and the replayed ones, which earlier owners may have issued.
+    inherited_commits: Vec<CommitIdentity>,
+    index: ChangeIndex,
+    frames: Option<FramePositions>,
+}
+
+impl SyncState {
+    /// Returns the pages of `version` that have changed after `transaction_id`, or all of them.
+    fn list_pages(
+        &self,
+        version: &Version,
+        stored_id: u64,
+        transaction_id: Option<u64>,
+    ) -> PageList {
+        let select_pages = |id: u64| {
+            let mut pages = self.index.list_pages(id, stored_id)?;
+            pages.extend(version.list_changes(id).into_iter().map(|(_, page_number)| page_number));
+            pages.retain(|page_number| *page_number <= version.page_count);
+            // A response needs a page to commit a new size with.
+            pages.push(1);
+            pages.sort_unstable();
+            pages.dedup();
+            Some(pages)
+        };
+        let selection = match transaction_id {
+            Some(id) if id == version.transaction_id => Some(Vec::new()),
+            id => id.filter(|id| *id < version.transaction_id).and_then(select_pages),
+        };
+        // The page that stands for an empty database counts.
+        let selected_count =
+            selection.as_ref().map_or(version.page_count.max(1), |pages| pages.len() as u32);
+        PageList { padding_count: 0, selection, selected_count }
+    }
+}
+
+impl Database {
+    fn identify_commit(&self) -> CommitIdentity {
+        CommitIdentity {
+            transaction_id: self.get_logged_version().transaction_id,
+            unix_time_ms: self.metadata.last_commit_at_ms,
+            written_bytes: self.metadata.written_bytes,
+        }
+    }
+
+    /// Call it before `stored` becomes the state after `transaction_id`.
+    pub fn record_snapshot(&mut self, transaction_id: u64) {
+        let stored_id = self.stored.transaction_id;
+        let Some(mut sync) = self.sync.take_if(|_| transaction_id != stored_id) else { return };
+        let latest = self.get_latest_version();
+        sync.index.add_changes(
+            stored_id,
+            transaction_id,
+            latest.list_changes(stored_id),
+            latest.page_count,
+        );
+        let first_id = sync.index.get_first_transaction_id();
+        sync.inherited_commits.retain(|commit| commit.transaction_id >= first_id);
+        sync.inherited_commits.shrink_to_fit();
+        sync.frames.iter_mut().for_each(|frames| frames.remove_unused(first_id));
+        self.sync = Some(sync);
+    }
+
+    /// Call it after a load, and after each replayed change. A database that never had a replica gets no state.
+    pub fn record_inherited_state(&mut self) {
+        if self.metadata.sync_generation != 0 {
+            let (commit, stored_id) = (self.identify_commit(), self.stored.transaction_id);
+            let create_state = || {
+                let index = ChangeIndex::new(stored_id);
+                Box::new(SyncState { id: None, inherited_commits: Vec::new(), index, frames: None })
+            };
+            self.sync.get_or_insert_with(create_state).inherited_commits.push(commit);
+        }
+    }
+}
+
+impl Shard {
+    /// Returns the generation of an export that begins after `wait_until_durable`.
+    pub fn open_generation(&self, name: &DatabaseName, id: DatabaseId) -> Result<u32, ShardError> {
+        let mut state = self.lock_if_serving()?;
+        let frames =
+            state.get_database(name, id)?.sync.as_ref().and_then(|sync| sync.frames.as_ref());
+        let generation = match frames {
+            Some(frames) => frames.generation,
+            None => self.begin_generation(&mut state, name, id)?,
+        };
+        Ok(generation.get_number_for_export())
+    }
+
+    pub fn plan_sync(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        position: ReplicaPosition,
+        max_page_count: u32,
+    ) -> Result<SyncPlan, ShardError> {
+        let (runtime, mut state) = (&self.context.runtime, self.lock_if_serving()?);
+        let database = state.get_database(name, id)?;
+        let stored_generation = Generation(database.metadata.sync_generation);
+        let needs_generation = match position {
+            ReplicaPosition::Revision(_) => database.sync.is_none(),
+            ReplicaPosition::Frames(position) if !stored_generation.may_follow(position) => {
+                return Ok(SyncPlan::ForeignPosition);
+            }
+            ReplicaPosition::Frames(_) => {
+                database.sync.as_ref().is_none_or(|sync| sync.frames.is_none())
+            }
+        };
+        if needs_generation {
+            self.begin_generation(&mut state, name, id)?;
+        }
+        let database = state.get_database(name, id)?;
+        let (commit, stored_id) = (database.identify_commit(), database.stored.transaction_id);
+        let version = database.get_logged_version().clone();
+        let sync = database.sync.as_deref_mut().expect("the database has a generation");
+        let issuer_id = *sync.id.get_or_insert_with(|| runtime.generate_random_u64());
+        let pages = match position {
+            ReplicaPosition::Revision(revision) => {
+                let is_ancestor = |revision: &Revision| {
+                    revision.database_id == id
+                        && (revision.issuer_id == issuer_id
+                            || sync.inherited_commits.binary_search(&revision.commit).is_ok())
+                };
+                let transaction_id =
+                    revision.filter(is_ancestor).map(|revision| revision.commit.transaction_id);
+                Some(sync.list_pages(&version, stored_id, transaction_id))
+            }
+            ReplicaPosition::Frames(position) => {
+                let mut frames = sync.frames.take().expect("the generation has begun");
+                let list_pages =
+                    |transaction_id| sync.list_pages(&version, stored_id, transaction_id);
+                let now = runtime.get_monotonic_time();
+                let step = frames.plan_step(position, &version, list_pages, max_page_count, now);
+                sync.frames = Some(frames);
+                match step {
+                    Ok(pages) => pages,
+                    Err(plan) => return Ok(plan),
+                }
+            }
+        };
+        Ok(match pages {
+            Some(pages) if pages.get_count() > max_page_count => SyncPlan::TooManyPages,
+            Some(pages) => {
+                let pin = self.create_pin(&mut state, name, id, VersionChoice::Logged)?;
+                SyncPlan::Pages {
+                    pin,
+                    revision: Revision { database_id: id, commit, issuer_id },
+                    pages,
+                }
+            }
+            None => SyncPlan::EndOfGeneration(self.begin_generation(&mut state, name, id)?.0),
+        })
+    }
+
+    /// A generation has positions in only one `FramePositions`, so it is logged before the first.
+    fn begin_generation(
+        &self,
+        state: &mut ShardState,
+        name: &DatabaseName,
+        id: DatabaseId,
+    ) -> Result<Generation, ShardError> {
+        let previous = Generation(state.get_database(name, id)?.metadata.sync_generation);
+        let generation = previous.choose_successor(self.context.runtime.generate_random_u64());
+        self.log_record(state, name, id, Change::Sync { generation: generation.0 }, None);
+        let database = state.get_database(name, id)?;
+        let frames = FramePositions::new(generation, database.get_logged_version().transaction_id);
+        database.sync.as_mut().expect("the record has created it").frames = Some(frames);
+        Ok(generation)
+    }
+}
