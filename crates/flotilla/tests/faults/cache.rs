@@ -9,7 +9,7 @@ use flotilla_checker::WorkloadConfig;
 use flotilla_testkit::{CacheState, Node};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::fixture::{Fixture, configure_cluster, get_metric};
+use crate::fixture::{Fixture, configure_cluster, configure_without_history, get_metric};
 use crate::sql::{create_items, read_fingerprint};
 
 const CACHE_FILE_NAME: &str = "flotilla-pages.cache";
@@ -17,7 +17,7 @@ const CACHE_FILE_NAME: &str = "flotilla-pages.cache";
 /// Calls `break_cache` when a database of 8 MB is mostly in the cache file, then reads that database
 /// and writes another.
 async fn run_with_broken_cache(break_cache: fn(&Node, &File) -> Result<()>) -> Result<()> {
-    let config = configure_cluster(1).with_node_flag("--memory-cache", "1MiB");
+    let config = configure_without_history(1).with_node_flag("--memory-cache", "1MiB");
     let mut fixture = Fixture::start_single_request(config).await?;
     let node = fixture.cluster.get_node(0);
     create_items(&node.client, "old", 8000).await?;
@@ -45,7 +45,7 @@ async fn run_with_broken_cache(break_cache: fn(&Node, &File) -> Result<()>) -> R
 
 /// Calls `change_cache` between a drain and a restart. Returns the fetches of a full read after that.
 async fn count_fetches_after_restart(change_cache: fn(&File) -> Result<()>) -> Result<f64> {
-    let fixture = Fixture::start_single_request(configure_cluster(1)).await?;
+    let fixture = Fixture::start_single_request(configure_without_history(1)).await?;
     let node = fixture.cluster.get_node(0);
     create_items(&node.client, "old", 8000).await?;
     fixture.wait_for_snapshots().await?;

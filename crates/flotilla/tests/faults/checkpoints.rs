@@ -9,7 +9,7 @@ use flotilla_testkit::{CacheState, Client, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use futures::{StreamExt, stream};
 
-use crate::fixture::{Fixture, build_upload_fault, configure_cluster, configure_workload};
+use crate::fixture::{Fixture, build_upload_fault, configure_without_history, configure_workload};
 use crate::sql::{
     ROW_BYTES, create_items, create_items_table, insert_items, read_fingerprint, update_items,
 };
@@ -18,7 +18,7 @@ use crate::sql::{
 async fn kill_at_each_store_request_of_a_checkpoint_loses_nothing() -> Result<()> {
     use KeyClass::{Layers, Log, Nodes, Segments, Shards};
     use RequestKind::{Delete, Put};
-    let mut fixture = Fixture::start(configure_cluster(1)).await?;
+    let mut fixture = Fixture::start(configure_without_history(1)).await?;
     let node = fixture.cluster.get_node(0);
     let steps = [
         (Put, Segments),
@@ -48,7 +48,7 @@ async fn kill_at_each_store_request_of_a_checkpoint_loses_nothing() -> Result<()
 async fn recover_long_chain(commit_count: usize) -> Result<()> {
     let mut workload = configure_workload();
     workload.payload_bytes = 16..64;
-    let mut fixture = Fixture::start_idle(configure_cluster(3), workload).await?;
+    let mut fixture = Fixture::start_idle(configure_without_history(3), workload).await?;
     let (victim, survivors) = fixture.select_victim().await?;
     let layers = fixture.hold_snapshots(&victim).await?;
     let client = fixture.create_client(slice::from_ref(&victim));
@@ -74,7 +74,7 @@ async fn full_scale_takeover_replays_100_000_commits_of_one_database() -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn slow_snapshot_is_consistent_while_indexed_rows_change() -> Result<()> {
-    let mut fixture = Fixture::start(configure_cluster(1)).await?;
+    let mut fixture = Fixture::start(configure_without_history(1)).await?;
     let client = fixture.cluster.get_client(0);
     let effect = FaultEffect::Throttle { bytes_per_second: 2_000_000 };
     let throttle = fixture.add_fault(build_upload_fault(effect, KeyClass::Layers)).await?;
@@ -97,7 +97,7 @@ async fn slow_snapshot_is_consistent_while_indexed_rows_change() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn database_that_shrinks_and_grows_survives_a_kill() -> Result<()> {
-    let mut fixture = Fixture::start(configure_cluster(1)).await?;
+    let mut fixture = Fixture::start(configure_without_history(1)).await?;
     let client = fixture.cluster.get_client(0);
     let count_pages = async |name| client.query_integer(name, "PRAGMA page_count").await;
     let names = ["none", "full"];
@@ -136,7 +136,7 @@ async fn export_database(client: &Client, name: &str) -> Result<Vec<u8>> {
 #[tokio::test(flavor = "multi_thread")]
 async fn collection_keeps_what_a_slow_scan_and_an_export_need() -> Result<()> {
     const ROW_COUNT: i64 = 6000;
-    let config = configure_cluster(1)
+    let config = configure_without_history(1)
         .with_node_flag("--snapshot-period", "500ms")
         .with_node_flag("--memory-cache", "1MiB")
         .with_node_flag("--disk-cache", "1MiB");
@@ -176,7 +176,7 @@ async fn collection_keeps_what_a_slow_scan_and_an_export_need() -> Result<()> {
 async fn collection_keeps_stored_bytes_flat() -> Result<()> {
     const ROW_COUNT: i64 = 2000;
     const LIVE_BYTES: u64 = (ROW_COUNT * ROW_BYTES) as u64;
-    let config = configure_cluster(3).with_node_flag("--snapshot-period", "500ms");
+    let config = configure_without_history(3).with_node_flag("--snapshot-period", "500ms");
     let mut fixture = Fixture::start_idle(config, configure_workload()).await?;
     let (client, store) = (fixture.cluster.get_client(0), fixture.cluster.get_store());
     let wait_until_stored_bytes_are_below = async |limit: u64| {
@@ -209,7 +209,7 @@ async fn collection_keeps_stored_bytes_flat() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn fork_survives_the_deletion_and_collection_of_its_parent() -> Result<()> {
-    let mut fixture = Fixture::start(configure_cluster(3)).await?;
+    let mut fixture = Fixture::start(configure_without_history(3)).await?;
     let client = fixture.cluster.get_client(0);
     create_items(&client, "parent", 2000).await?;
     fixture.wait_for_snapshots().await?;

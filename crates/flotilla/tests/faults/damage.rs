@@ -8,7 +8,7 @@ use flotilla_testkit::{CacheState, Cluster, STORE_PREFIX, wait_until};
 use flotilla_teststore::Damage;
 use futures::future::try_join_all;
 
-use crate::fixture::configure_cluster;
+use crate::fixture::configure_without_history;
 use crate::sql::{create_items, insert_items, read_fingerprint};
 
 /// `None` deletes the object.
@@ -29,7 +29,7 @@ enum Stage {
 /// Damages the database's objects in `directory` while no node runs, and then reads the database.
 /// After damage to layers, the same node must still serve a database with undamaged layers.
 async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>) -> Result<()> {
-    let config = configure_cluster(1)
+    let config = configure_without_history(1)
         .with_node_flag("--shard-count", "1")
         .with_node_flag("--segment-period", if stage == Stage::Log { "1h" } else { "100ms" })
         .with_node_flag("--snapshot-period", "1h")

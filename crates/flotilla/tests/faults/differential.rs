@@ -6,7 +6,7 @@ use flotilla_testkit::{CacheState, Client};
 use futures::future::try_join_all;
 use serde_json::Value;
 
-use crate::fixture::{Fixture, configure_cluster};
+use crate::fixture::{Fixture, configure_without_history};
 
 const SEED_COUNT: u64 = 4;
 const REQUESTS_PER_PHASE: usize = 50;
@@ -54,7 +54,7 @@ async fn run_phase(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn random_sql_matches_plain_sqlite() -> Result<()> {
-    let config = configure_cluster(3)
+    let config = configure_without_history(3)
         .with_node_flag("--memory-cache", "1MiB")
         .with_node_flag("--disk-cache", "2MiB");
     let mut fixture = Fixture::start_single_request(config).await?;

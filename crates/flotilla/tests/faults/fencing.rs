@@ -11,7 +11,8 @@ use flotilla_teststore::{Fault, FaultEffect, KeyClass};
 use tokio::time::sleep;
 
 use crate::fixture::{
-    Fixture, build_upload_fault, configure_cluster, configure_workload, get_incarnation, get_metric,
+    Fixture, build_upload_fault, configure_cluster, configure_without_history, configure_workload,
+    get_incarnation, get_metric,
 };
 
 const QUEUED_REQUEST_COUNT: usize = 16;
@@ -155,7 +156,7 @@ async fn forwarded_requests_run_exactly_once_when_a_leaseholder_is_paused() -> R
 
 #[tokio::test(flavor = "multi_thread")]
 async fn garbage_collection_keeps_the_fence() -> Result<()> {
-    let mut fixture = Fixture::start(configure_cluster(3).with_peer_proxies()).await?;
+    let mut fixture = Fixture::start(configure_without_history(3).with_peer_proxies()).await?;
     let (victim, survivors) = fixture.select_victim().await?;
     let incarnation = get_incarnation(&victim).await?;
     // The victim's first upload after the pause must be that of a queued write.
@@ -190,7 +191,7 @@ async fn garbage_collection_keeps_the_fence() -> Result<()> {
 
 /// Suspends the first upload of `class` for the victim by each sealer, and resumes the victim.
 async fn delay_sealers(class: KeyClass, directory: &str) -> Result<()> {
-    let mut fixture = Fixture::start(configure_cluster(2)).await?;
+    let mut fixture = Fixture::start(configure_without_history(2)).await?;
     let (victim, survivors) = fixture.select_victim().await?;
     let incarnation = get_incarnation(&victim).await?;
     let fault = build_upload_fault(FaultEffect::Hold, class)

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use flotilla_checker::{OperationKind, Outcome, Report, WorkloadConfig, get_database_name};
 use flotilla_faults::{ClusterClient, Harness};
-use flotilla_testkit::{Cluster, ClusterConfig, Node, STORE_PREFIX, wait_until};
+use flotilla_format::keys::{NODE_PREFIX, format_segment_key, parse_key_id};
+use flotilla_format::{IncarnationId, NodeRecord, StoredFormat};
+use flotilla_testkit::{Client, Cluster, ClusterConfig, Node, STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, FaultId, KeyClass, RequestKind};
 use futures::future::join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -24,10 +26,13 @@ static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new((core_count / CORES_PER_TEST).max(MIN_CONCURRENT_TESTS))
 });
 
-/// Without a history, so that a test can wait for a deletion, and an early one has its effect.
 pub fn configure_cluster(node_count: usize) -> ClusterConfig {
     ClusterConfig::new_small(env!("CARGO_BIN_EXE_flotilla"), node_count)
-        .with_node_flag("--history-retention", "0s")
+}
+
+/// For a test that waits for a deletion, or in which an early one must have its effect.
+pub fn configure_without_history(node_count: usize) -> ClusterConfig {
+    configure_cluster(node_count).with_node_flag("--history-retention", "0s")
 }
 
 pub fn configure_workload() -> WorkloadConfig {
@@ -41,6 +46,7 @@ pub fn build_upload_fault(effect: FaultEffect, class: KeyClass) -> Fault {
 /// Prints the logs when it is dropped before the check has passed.
 pub struct Fixture {
     harness: Harness,
+    pub has_history: bool,
     has_passed: bool,
     _permit: SemaphorePermit<'static>,
 }
@@ -64,8 +70,10 @@ impl Drop for Fixture {
 impl Fixture {
     pub async fn start_idle(cluster: ClusterConfig, workload: WorkloadConfig) -> Result<Self> {
         let _permit = CLUSTER_PERMITS.acquire().await?;
+        let has_history =
+            !cluster.node_flags.windows(2).any(|flag| flag == ["--history-retention", "0s"]);
         let harness = Harness::start(Cluster::start(cluster).await?, workload).await?;
-        Ok(Self { harness, has_passed: false, _permit })
+        Ok(Self { harness, has_history, has_passed: false, _permit })
     }
 
     /// Returns once the load has run for about two seconds.
@@ -189,17 +197,39 @@ impl Fixture {
             .await
     }
 
-    /// Waits until every segment that exists now has been collected, which follows the snapshots
+    /// Omits those that only the history has.
+    async fn list_segment_keys(&self) -> Result<Vec<String>> {
+        if !self.has_history {
+            return self.list_keys("segments/").await;
+        }
+        let (store, mut keys) =
+            (Client::new(self.cluster.get_store_endpoint("").url, None), Vec::new());
+        for key in self.list_keys(NODE_PREFIX).await? {
+            let Some(id) = parse_key_id(&key) else { continue };
+            let path = format!("/{}/{key}", self.get_bucket());
+            let record =
+                NodeRecord::decode(&store.send_request("GET", &path, &[], "").await?.body)?;
+            keys.extend(
+                record
+                    .segments
+                    .iter()
+                    .map(|segment| format_segment_key(IncarnationId(id), segment.id)),
+            );
+        }
+        Ok(keys)
+    }
+
+    /// Waits until every segment that exists now has been collected or has retired, which follows the snapshots
     /// of all its records.
     pub async fn wait_for_collection(&self) -> Result<()> {
         let list_segments = || async {
-            Some(self.list_keys("segments/").await?)
+            Some(self.list_segment_keys().await?)
                 .filter(|keys| !keys.is_empty())
                 .context("none does")
         };
         let old_keys = wait_until("a segment exists", list_segments).await?;
         wait_until("old segments are collected", || async {
-            let mut keys = self.list_keys("segments/").await?;
+            let mut keys = self.list_segment_keys().await?;
             keys.retain(|key| old_keys.contains(key));
             ensure!(keys.is_empty(), "{keys:?} remain");
             Ok(())

@@ -11,7 +11,8 @@ use tokio::time::sleep;
 
 use crate::fencing::resume_with_queued_requests;
 use crate::fixture::{
-    Fixture, build_upload_fault, configure_cluster, configure_workload, get_incarnation, get_metric,
+    Fixture, build_upload_fault, configure_cluster, configure_without_history, configure_workload,
+    get_incarnation, get_metric,
 };
 use crate::sql::{ROW_BYTES, create_items, insert_items, read_fingerprint};
 
@@ -95,7 +96,7 @@ async fn h2_no_commit_is_acknowledged_while_all_log_uploads_stall() -> Result<()
 #[tokio::test(flavor = "multi_thread")]
 async fn h3_paused_node_with_checkpoints_behind_wakes_and_keeps_uploading() -> Result<()> {
     const MAX_BACKLOG_BYTES: f64 = (16 << 20) as f64;
-    let config = configure_cluster(3).with_node_flag("--max-backlog", "16MiB");
+    let config = configure_without_history(3).with_node_flag("--max-backlog", "16MiB");
     let mut fixture = Fixture::start(config).await?;
     let (victim, survivors) = fixture.select_victim().await?;
     let incarnation = get_incarnation(&victim).await?;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use flotilla_testkit::{CacheState, Client, Cluster, STORE_PREFIX, wait_until};
 use flotilla_teststore::{FaultEffect, KeyClass};
 
-use crate::fixture::{build_upload_fault, configure_cluster};
+use crate::fixture::{build_upload_fault, configure_without_history};
 use crate::sql::{create_items, insert_items, read_fingerprint, update_items};
 
 pub async fn wait_until_backlog_is_empty(client: &Client) -> Result<()> {
@@ -23,7 +23,7 @@ pub async fn wait_until_backlog_is_empty(client: &Client) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn snapshots_continue_beside_a_replayed_database_whose_pack_is_missing() -> Result<()> {
-    let config = configure_cluster(1)
+    let config = configure_without_history(1)
         .with_node_flag("--shard-count", "1")
         .with_node_flag("--snapshot-period", "500ms")
         .with_node_flag("--max-backlog", "16MiB");

@@ -9,7 +9,7 @@ use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use futures::future::{Either, select, try_join_all};
 use tokio::time::{Instant, sleep};
 
-use crate::fixture::{configure_cluster, get_metric};
+use crate::fixture::{configure_cluster, configure_without_history, get_metric};
 
 const DATABASE: &str = "app";
 const INSERT: &str = "INSERT INTO items VALUES (randomblob(2000))";
@@ -60,7 +60,7 @@ async fn request_metric_counts_log_uploads_and_confirmations() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commits_continue_while_deletions_fail_and_the_garbage_goes_afterwards() -> Result<()> {
-    let config = configure_cluster(1)
+    let config = configure_without_history(1)
         .with_node_flag("--max-backlog", "16MiB")
         .with_node_flag("--segment-period", "20ms");
     let (cluster, node) = start_node(config).await?;
