@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_checker::Outcome::{Failed, Succeeded, Unknown};
 use flotilla_checker::{
     Entry, History, Observation, Operation, OperationKind, Outcome, Rule, Timestamp, Transaction,
-    check_history,
+    check_earlier_state, check_history,
 };
 
 const GENERATION: u64 = 1;
@@ -278,4 +278,26 @@ fn one_stale_read_among_a_million_operations_is_caught() {
         builder.add_read(Observation::LastEntry(list[index - usize::from(index == 345_678)]));
     }
     assert_eq!(builder.check(&list), [Rule::P2Serializability]);
+}
+
+#[test]
+fn restored_state_must_be_the_prefix_of_its_time() {
+    let first = Entry::new_first(GENERATION);
+    let (second, mut builder) = (first.compute_successor(2), Builder::new());
+    let operation = builder.add_commit(&[second]);
+    operation.invoked.elapsed_time = Duration::from_secs(2);
+    operation.completed.elapsed_time = Duration::from_secs(4);
+    let is_valid = |time_s, status: &str, entries: &[Entry]| {
+        let rows: Vec<_> =
+            entries.iter().map(|e| [e.generation, e.position, e.write_id, e.digest]).collect();
+        let time = Duration::from_secs(time_s);
+        check_earlier_state(&builder.0, 0, time..=time, &format!("{status} {rows:?}")).is_ok()
+    };
+    assert_eq!([1, 3, 5].map(|time_s| is_valid(time_s, "ok 0", &[first])), [true, true, false]);
+    assert_eq!(
+        [1, 3, 5].map(|time_s| is_valid(time_s, "ok 0", &[first, second])),
+        [false, true, true]
+    );
+    assert!(!is_valid(3, "ok 0", &[first, first.compute_successor(3)]));
+    assert!(!is_valid(3, "ok 0", &[second]) && !is_valid(3, "ok 1", &[first]));
 }

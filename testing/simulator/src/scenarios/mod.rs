@@ -70,6 +70,8 @@ pub enum Scenario {
     LateProgressReport,
     /// A recovery to a time before the last base, whose records are in no chunk yet.
     BaseAheadOfChunks,
+    /// A recovery to a time before a gap, at which the shard was idle.
+    GapAfterIdleTime,
     /// All objects of the archive are deleted beside running nodes.
     EmptiedArchive,
     /// One log bucket has the only copy of a batch, and is destroyed.
@@ -492,6 +494,7 @@ impl Scenario {
             }
             Self::LateProgressReport => history::archive_rules::run_late_progress_report().await,
             Self::BaseAheadOfChunks => history::archive_rules::run_base_ahead_of_chunks().await,
+            Self::GapAfterIdleTime => history::archive_rules::run_gap_after_idle_time().await,
             Self::EmptiedArchive => history::archive_rules::run_emptied_archive().await,
             Self::SingleBatchCopy => {
                 zone_rules::run_single_copy(OperationKind::Write, "log/").await

@@ -32,7 +32,9 @@ fn takeovers_manifests_and_restores_do_not_grow_with_the_history() {
 #[test]
 fn cluster_is_recovered_from_an_archive_that_was_written_under_random_faults() {
     let summary = assert_seeds_pass(Scenario::ArchiveUnderFaults, 150);
-    assert!(summary.coverage.get_count("archive.exact") >= 30);
+    for event in ["archive.exact", "archive.live_drill", "history.checked"] {
+        assert!(summary.coverage.get_count(event) >= 30, "{event} is rare");
+    }
 }
 
 #[test]
@@ -53,6 +55,11 @@ fn late_progress_report_does_not_lower_the_complete_time() {
 #[test]
 fn base_ahead_of_its_chunks_is_no_gap_at_an_earlier_time() {
     assert_seeds_pass(Scenario::BaseAheadOfChunks, 5);
+}
+
+#[test]
+fn gap_after_an_idle_time_is_none_for_that_time() {
+    assert_seeds_pass(Scenario::GapAfterIdleTime, 8);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use flotilla_node::{Operation, Timestamp};
 use flotilla_shard::archive::{Recovery, RecoveryError, RecoveryReport};
 use flotilla_shard::inspect::BucketReader;
 use flotilla_store::Store;
+use futures::future::{join, join_all};
 
 use super::client::retry_transient;
 use super::timeline::Timeline;
@@ -28,6 +29,8 @@ use crate::scenarios::script::measure_duration;
 use crate::statistics::count_event;
 
 const MAX_LOSS: Duration = Duration::from_secs(10);
+const LIVE_DRILL_COUNT: usize = 3;
+const TIMED_DRILL_COUNT: usize = 4;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 /// Later than any write of a killed process lands.
 const SETTLING_TIME: Duration = Duration::from_secs(40);
@@ -141,7 +144,13 @@ pub async fn run_archive_under_faults() -> Result<(), Failure> {
 }
 
 async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<(), String> {
-    let timelines = change_under_faults(cluster, has_zones).await?;
+    let drills = (0..LIVE_DRILL_COUNT).map(async |index| {
+        sleep(random::generate_duration(Duration::from_secs(1)..Duration::from_secs(8))).await;
+        recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1 + TIMED_DRILL_COUNT + index), None).await
+    });
+    let (timelines, drills) = join(change_under_faults(cluster, has_zones), join_all(drills)).await;
+    let timelines = timelines?;
+    drills.into_iter().try_for_each(|result| check_live_drill(cluster, &timelines, result))?;
     cluster.wait_for_pending_operations().await;
     let revocation = Operation::Configure {
         max_size_bytes: None,
@@ -153,7 +162,7 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
             .await
             .is_ok();
     wait_until_archived(cluster).await?;
-    for index in 0..4 {
+    for index in 0..TIMED_DRILL_COUNT {
         let time = timelines[0].draw_time();
         let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1 + index), Some(time)).await;
         let (report, databases) = match result {
@@ -173,9 +182,7 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
         }
         // After a gap, any earlier state is allowed.
         let get_start_time = |name: &str| {
-            let name: DatabaseName = name.parse().expect("it is valid");
-            let has_gap =
-                report.shards_with_gaps.contains(&name.get_shard(cluster.config.shard_count));
+            let has_gap = has_gap(cluster, &report, name);
             count_event(if has_gap { "archive.gap" } else { "archive.exact" });
             if has_gap { Timestamp(0) } else { time }
         };
@@ -196,6 +203,35 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
     destroy_main_bucket(cluster).await;
     require_complete_time(cluster, earlier_time).await?;
     check_recovery(cluster, &timelines, end_time).await
+}
+
+fn has_gap(cluster: &Cluster, report: &RecoveryReport, name: &str) -> bool {
+    let name: DatabaseName = name.parse().expect("it is valid");
+    report.shards_with_gaps.contains(&name.get_shard(cluster.config.shard_count))
+}
+
+/// Requires that a recovery of the latest state, during the faults, has every change before its complete time.
+fn check_live_drill(
+    cluster: &Cluster,
+    timelines: &[Timeline<'_>],
+    result: Result<(RecoveryReport, Databases), RecoveryError>,
+) -> Result<(), String> {
+    let (report, databases) = match result {
+        Ok(recovered) => recovered,
+        // The archive can lack its first objects, and a short retention can end during the drill.
+        Err(RecoveryError::NoBase(_)) => return Ok(()),
+        Err(error) if error.to_string().starts_with("object timeline") => return Ok(()),
+        Err(error) if error.to_string().starts_with("object cluster") => return Ok(()),
+        Err(_) if cluster.config.node.history_retention < MINUTE => return Ok(()),
+        Err(error) => return Err(format!("a drill failed: {error}")),
+    };
+    timelines.iter().try_for_each(|timeline| {
+        let name = &timeline.client.name;
+        let time_ms = report.complete_time_ms.filter(|_| !has_gap(cluster, &report, name));
+        count_event(if time_ms.is_some() { "archive.live_drill" } else { "archive.early_drill" });
+        let file = databases.get(name).map(|(_, file)| file);
+        timeline.check_recovered_file(file, Timestamp(time_ms.unwrap_or(0)), Timestamp(u64::MAX))
+    })
 }
 
 /// Requires a recovery to the main bucket with every change before `start_time`.

@@ -3,10 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use flotilla_node::Timestamp;
+
 use super::archive::{
     check_recovery, destroy_main_bucket, read_complete_time, recover_cluster,
     require_complete_time, wait_until_archived,
 };
+use super::timeline::Timeline;
 use super::{MINUTE, create_timelines, get_timestamp, update_rows};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{ARCHIVE_BUCKET, Effect, Interception, Method, Phase, format_bucket_key};
@@ -15,12 +18,16 @@ use crate::failure::{Failure, require};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-async fn start_cluster(machine_count: usize, shard_count: u32) -> Result<Rc<Cluster>, Failure> {
+fn configure_cluster(machine_count: usize, shard_count: u32) -> ClusterConfig {
     let mut config =
         ClusterConfig { has_archive: true, ..ClusterConfig::new(machine_count, shard_count, 1) };
     config.node.history_retention = 24 * 60 * MINUTE;
+    config
+}
+
+async fn start_cluster(config: ClusterConfig) -> Result<Rc<Cluster>, Failure> {
     let cluster = Cluster::new(config);
-    cluster.start_machines(machine_count).await?;
+    cluster.start_machines(cluster.machines.len()).await?;
     Ok(cluster)
 }
 
@@ -32,7 +39,7 @@ fn hold_uploads(cluster: &Cluster, prefix: &'static str) -> Interception {
 
 /// An attempt at a progress report arrives after later reports, and after the death of its node.
 pub async fn run_late_progress_report() -> Result<(), Failure> {
-    let cluster = &start_cluster(1, 2).await?;
+    let cluster = &start_cluster(configure_cluster(1, 2)).await?;
     wait_until_archived(cluster).await?;
     let mut is_first = true;
     let late_report = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
@@ -50,7 +57,7 @@ pub async fn run_late_progress_report() -> Result<(), Failure> {
 
 /// A base has a record that no chunk has yet. That is no gap for a time before the record.
 pub async fn run_base_ahead_of_chunks() -> Result<(), Failure> {
-    let cluster = &start_cluster(1, 1).await?;
+    let cluster = &start_cluster(configure_cluster(1, 1)).await?;
     let timelines = create_timelines(cluster, 1).await?;
     let write_row = async || timelines[0].write_rows("REPLACE INTO items VALUES (0, 0)").await;
     wait_until_archived(cluster).await?;
@@ -64,18 +71,42 @@ pub async fn run_base_ahead_of_chunks() -> Result<(), Failure> {
     sleep(2 * cluster.config.node.snapshot_period).await;
     drop(bases);
     sleep(10 * SECOND).await;
+    require_exact_recovery(cluster, &timelines[0], time).await
+}
+
+/// A burst overflows the buffer of the chunks. The gap is none for an earlier time, at which the shard was idle.
+pub async fn run_gap_after_idle_time() -> Result<(), Failure> {
+    let mut config = configure_cluster(1, 1);
+    config.node.max_backlog_bytes = 256 << 10;
+    let cluster = &start_cluster(config).await?;
+    let timelines = create_timelines(cluster, 1).await?;
+    wait_until_archived(cluster).await?;
+    let time = get_timestamp();
+    wait_until_archived(cluster).await?;
+    for _ in 0..12 {
+        timelines[0].write_rows("REPLACE INTO items VALUES (0, randomblob(50000))").await?;
+    }
+    wait_until_archived(cluster).await?;
+    require_exact_recovery(cluster, &timelines[0], time).await
+}
+
+async fn require_exact_recovery(
+    cluster: &Rc<Cluster>,
+    timeline: &Timeline<'_>,
+    time: Timestamp,
+) -> Result<(), Failure> {
     require_complete_time(cluster, Some(time)).await?;
     let (report, databases) = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1), Some(time))
         .await
         .map_err(|error| error.to_string())?;
-    let file = databases.get(&timelines[0].client.name).map(|(_, file)| file);
-    timelines[0].check_recovered_file(file, time, time)?;
+    let file = databases.get(&timeline.client.name).map(|(_, file)| file);
+    timeline.check_recovered_file(file, time, time)?;
     require(report.shards_with_gaps.is_empty(), || format!("the recovery at {time} has a gap"))
 }
 
 /// Each object of the archive is deleted, in a random order and over a random time, while some databases commit.
 pub async fn run_emptied_archive() -> Result<(), Failure> {
-    let cluster = &start_cluster(3, 8).await?;
+    let cluster = &start_cluster(configure_cluster(3, 8)).await?;
     let timelines = create_timelines(cluster, 4).await?;
     update_rows(&timelines, MINUTE, SECOND).await?;
     wait_until_archived(cluster).await?;
