@@ -14,8 +14,10 @@ use flotilla_format::{
     Manifest, NodeRecord, Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, read_log_tail};
-use flotilla_pages::{CacheConfig, NoCacheDevice, PackSet, PageError, PageStore, Version};
-use flotilla_store::{ObjectError, Store, Versioned};
+use flotilla_pages::{
+    CacheConfig, NoCacheDevice, PackSet, PageError, PageStore, Version, WorkingSet,
+};
+use flotilla_store::{ObjectError, Store, TrafficClass, Versioned};
 use tokio::sync::Mutex;
 
 use crate::Replica;
@@ -29,6 +31,8 @@ use crate::watermark::{StoredWatermark, check_version};
 
 /// `list_name_ranges` puts this many catalog blocks in a range, which have about 5,000 databases.
 const BLOCKS_PER_RANGE: usize = 64;
+/// The cache holds this for each of 64 concurrent callers.
+const MAX_PREFETCH_BYTES: u64 = 1 << 20;
 
 pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
 
@@ -210,6 +214,15 @@ impl BucketReader {
             pack_sizes.retain(|(id, _)| latest.has_pack(*id));
         }
         Ok(pack_sizes.into_iter().map(|(id, _)| format_pack_key(shard, id)).collect())
+    }
+
+    /// Fetches the layers of the small ones among `versions`, with one request for those that are adjacent in a pack.
+    pub async fn prefetch_small_databases(&self, versions: &[Arc<Version>]) {
+        let small_versions = versions.iter().filter(|version| version.is_small());
+        let mut layers = Vec::from_iter(small_versions.flat_map(|version| version.layers.to_vec()));
+        layers.sort_by_key(|layer| (layer.reference.pack, layer.reference.offset));
+        let working_set = WorkingSet::from_layers(&layers, MAX_PREFETCH_BYTES);
+        self.page_store.fetch_working_set(&working_set, TrafficClass::Awaited).await;
     }
 
     /// Returns one region of the database file, and checks every page of its layers.

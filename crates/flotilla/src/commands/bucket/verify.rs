@@ -27,6 +27,7 @@ const CONCURRENT_REGION_COUNT: usize = 32;
 const PERMITS_PER_REGION: u32 = 8;
 /// For each shard.
 const CONCURRENT_DATABASE_COUNT: usize = 16;
+const DATABASES_PER_PREFETCH: usize = 256;
 
 #[derive(clap::Args)]
 pub struct VerifyArguments {
@@ -105,7 +106,7 @@ pub fn verify_bucket(
             }
         }
         verifier.progress.finish_and_clear();
-        report.problems.sort_by_key(|problem| problem.shard);
+        report.problems.sort_by_key(|problem| (problem.shard, problem.database.clone()));
         print_result(arguments.json, &report, format_report)?;
         ensure!(report.problems.is_empty(), Failure::BucketDamaged(report.problems.len()));
         Ok(())
@@ -181,26 +182,23 @@ impl<'a> Verifier<'a> {
     async fn verify_databases(&self, shard: ShardId, report: &mut Report) -> Result<()> {
         for range in self.bucket.list_name_ranges(shard).await? {
             let view = self.bucket.read_view(shard, range).await?;
-            let names: Vec<_> = view.databases.keys().cloned().collect();
+            let mut databases = Vec::from_iter(
+                view.databases.iter().map(|(name, found)| (name.clone(), found.version.clone())),
+            );
+            // Those of a group are then in few packs.
+            databases.sort_by_key(|(_, version)| {
+                version.layers.first().map(|layer| (layer.reference.pack, layer.reference.offset))
+            });
             let check = ShardCheck { verifier: self, shard, view: view.into() };
-            let mut results = stream::iter(names)
-                .map(async |name| (check.verify_database(&name).await, name))
-                .buffered(CONCURRENT_DATABASE_COUNT);
-            while let Some((result, name)) = results.next().await {
-                match describe_damage(result)? {
-                    Ok(Some(size_bytes)) => {
-                        report.database_count += 1;
-                        report.size_bytes += size_bytes;
-                    }
-                    Ok(None) => {}
-                    Err(message) => report.problems.push(Problem {
-                        shard: Some(shard),
-                        database: Some(name),
-                        message,
-                    }),
-                }
-                let count = self.checked_count.fetch_add(1, Ordering::Relaxed) + 1;
-                self.progress.set_message(format!("verifying: {count} databases,"));
+            for group in databases.chunks(DATABASES_PER_PREFETCH) {
+                let reader = self.bucket.reader.clone();
+                let versions = Vec::from_iter(group.iter().map(|(_, version)| version.clone()));
+                let prefetch = async move {
+                    reader.prefetch_small_databases(&versions).await;
+                    Ok(())
+                };
+                self.bucket.run_read(prefetch).await?;
+                check.verify_group(group, report).await?;
             }
         }
         Ok(())
@@ -208,6 +206,33 @@ impl<'a> Verifier<'a> {
 }
 
 impl ShardCheck<'_> {
+    async fn verify_group(
+        &self,
+        databases: &[(DatabaseName, Arc<Version>)],
+        report: &mut Report,
+    ) -> Result<()> {
+        let mut results = stream::iter(databases)
+            .map(async |(name, _)| (self.verify_database(name).await, name))
+            .buffer_unordered(CONCURRENT_DATABASE_COUNT);
+        while let Some((result, name)) = results.next().await {
+            match describe_damage(result)? {
+                Ok(Some(size_bytes)) => {
+                    report.database_count += 1;
+                    report.size_bytes += size_bytes;
+                }
+                Ok(None) => {}
+                Err(message) => report.problems.push(Problem {
+                    shard: Some(self.shard),
+                    database: Some(name.clone()),
+                    message,
+                }),
+            }
+            let count = self.verifier.checked_count.fetch_add(1, Ordering::Relaxed) + 1;
+            self.verifier.progress.set_message(format!("verifying: {count} databases,"));
+        }
+        Ok(())
+    }
+
     /// Returns the size of the database, or `None` if it has been deleted.
     async fn verify_database(&self, name: &DatabaseName) -> Result<Option<u64>> {
         let Some(version) = find_version(&*self.view.lock().await, name) else { return Ok(None) };
