@@ -172,6 +172,18 @@ impl Cluster {
         })
     }
 
+    /// Returns the `flotilla` command with `arguments` that reads the main bucket.
+    pub fn create_bucket_command(&self, arguments: &[&str]) -> tokio::process::Command {
+        let endpoint = self.get_store_endpoint("tool");
+        let (bucket, prefix) = (endpoint.bucket, crate::STORE_PREFIX);
+        let store = format!("s3://{bucket}/{prefix}?endpoint={}", endpoint.url);
+        let mut command = tokio::process::Command::new(&self.config.binary);
+        command.args(arguments).args(["--store", &store]).kill_on_drop(true).env_clear();
+        command.env("AWS_ACCESS_KEY_ID", endpoint.access_key_id);
+        command.env("AWS_SECRET_ACCESS_KEY", endpoint.secret_access_key);
+        command
+    }
+
     pub fn get_store(&self) -> &ControlClient {
         &self.get_store_process().control
     }

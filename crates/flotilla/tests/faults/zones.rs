@@ -33,12 +33,7 @@ impl Fixture {
 
     /// Runs a command of the bucket, which is given no `--log-store`.
     async fn run_bucket_command(&self, arguments: &[&str]) -> Result<Output> {
-        let endpoint = self.cluster.get_store_endpoint("tool");
-        let store = format!("s3://{}/{STORE_PREFIX}?endpoint={}", endpoint.bucket, endpoint.url);
-        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_flotilla"));
-        command.args(arguments).args(["--store", &store]).kill_on_drop(true).env_clear();
-        command.env("AWS_ACCESS_KEY_ID", endpoint.access_key_id);
-        command.env("AWS_SECRET_ACCESS_KEY", endpoint.secret_access_key);
+        let mut command = self.cluster.create_bucket_command(arguments);
         Ok(tokio::time::timeout(flotilla_testkit::WAIT_TIMEOUT, command.output()).await??)
     }
 

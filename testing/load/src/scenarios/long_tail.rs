@@ -8,14 +8,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::{Args, value_parser};
+use flotilla_testkit::{CacheState, Cluster};
 use futures::{StreamExt, TryStreamExt, stream};
+use humantime::parse_duration;
 use parking_lot::Mutex;
 use rand::RngExt;
 
-use super::Analysis;
+use super::downtime::kill_node;
+use super::{Analysis, filter_commits};
 use crate::client::hrana::{StatementResult, decode_results, encode_sql};
 use crate::client::{Client, Failure, Outcome};
 use crate::data::content::{SeededRng, derive_seed};
+use crate::environment::Environment;
 use crate::options::Options;
 use crate::progress::Progress;
 use crate::run::Run;
@@ -41,6 +45,12 @@ pub struct LongTail {
     /// Further databases with three rows each, per unit of --scale
     #[arg(long, value_name = "COUNT", default_value_t = 2_000_000, value_parser = value_parser!(u32).range(10..=4_000_000))]
     tail_databases: u32,
+    /// Kill the last node at this time, and report the longest commit through the others as takeover_ms
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "local")]
+    pub kill_at: Option<Duration>,
+    /// Time `flotilla verify` after the run
+    #[arg(long, requires = "local")]
+    verify_bucket: bool,
 }
 
 /// It needs 8 bytes for each database, which a `Dataset` would far exceed.
@@ -101,7 +111,7 @@ impl LongTail {
         Ok(())
     }
 
-    pub async fn execute(&self, run: &Arc<Run>) -> Result<Analysis> {
+    pub async fn execute(&self, run: &Arc<Run>, environment: &Environment) -> Result<Analysis> {
         let database_count = self.tail_databases * run.scale;
         let usable_count = database_count - database_count / DELETABLE_DIVISOR;
         let tail = Arc::new(Tail {
@@ -124,13 +134,42 @@ impl LongTail {
             };
             worker.start_open_loop(stream_id, rate * f64::from(run.scale), window.clone(), send);
         }
+        let cluster = environment.get_local_cluster();
+        let victim = self.kill_at.zip(cluster.and_then(|cluster| cluster.get_nodes().pop()));
+        if let Some((time, node)) = &victim {
+            run.sleep_until(*time).await;
+            kill_node(node)?.await?;
+        }
         run.sleep_until(run.duration + Duration::from_millis(100)).await;
+        if let Some((_, node)) = &victim {
+            node.start(CacheState::Deleted).await?;
+        }
         let client = Client::new(run.balancer.clone(), CONCURRENCY);
         let checked_count = tail.check_databases(&client).await?;
-        Ok(Box::new(move |_, report| {
-            report.figures.insert("checked_tail_databases".to_owned(), checked_count as f64);
+        let mut figures = vec![("checked_tail_databases", checked_count as f64)];
+        if let Some(cluster) = cluster.filter(|_| self.verify_bucket) {
+            figures.push(("verify_bucket_s", measure_verification(cluster).await?.as_secs_f64()));
+        }
+        Ok(Box::new(move |samples, report| {
+            if let Some((time, node)) = victim {
+                let commits = filter_commits(samples, time..Duration::MAX)
+                    .filter(|sample| usize::from(sample.node) != node.index);
+                let latency_us = commits.map(|sample| sample.latency_us).max().unwrap_or(0);
+                figures.push(("takeover_ms", f64::from(latency_us) / 1e3));
+            }
+            report
+                .figures
+                .extend(figures.into_iter().map(|(name, value)| (name.to_owned(), value)));
         }))
     }
+}
+
+async fn measure_verification(cluster: &Cluster) -> Result<Duration> {
+    let start = Instant::now();
+    let output = cluster.create_bucket_command(&["verify"]).output().await?;
+    ensure!(output.status.success(), "`flotilla verify` failed: {output:?}");
+    eprint!("{}", String::from_utf8_lossy(&output.stdout));
+    Ok(start.elapsed())
 }
 
 impl Tail {

@@ -135,6 +135,7 @@ impl Scenario {
             Self::DegradedNode(scenario) => scenario.get_minimum_node_count(),
             Self::Takeover(takeover) => takeover.get_minimum_node_count(),
             Self::RollingRestart(_) => 2,
+            Self::LongTail(scenario) if scenario.kill_at.is_some() => 2,
             _ => 0,
         };
         ensure!(
@@ -247,7 +248,7 @@ impl Scenario {
         match self {
             Self::DegradedNode(scenario) => return scenario.execute(run, environment).await,
             Self::Aged(scenario) => return scenario.execute(run, &workers[0]).await,
-            Self::LongTail(scenario) => return scenario.execute(run).await,
+            Self::LongTail(scenario) => return scenario.execute(run, environment).await,
             Self::ClosedLoop(scenario) => return scenario.execute(run, workers).await,
             Self::Restores(scenario) => return scenario.execute(run).await,
             Self::ArchiveOutage(scenario) => return scenario.execute(run, environment).await,
