@@ -22,7 +22,7 @@ type Input = (u64, u32, u32, Vec<[u32; 4]>, LayerIndex, Vec<(u32, Vec<(u32, bool
 fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
     let ((transaction_id, page_size, page_count, layers, mut index, commits), page_bytes) =
         postcard::take_from_bytes::<Input>(input).ok()?;
-    index.0.iter_mut().for_each(|page| page.hash = hash_page(&[0; 512]));
+    index.0.iter_mut().for_each(|page| page.hash = hash_bytes(&[0; 512]));
     let index = index.encode();
     let (index_length, index_hash) = (index.len() as u32, xxh3_64(&index));
     let layers = layers.into_iter().map(|[region, offset, length, page_count]| LayerRef {

@@ -1,7 +1,7 @@
 //! Tenants choose their bytes, so equal XXH3 hashes must not be taken for equal content.
 
 use anyhow::ensure;
-use flotilla_format::hash_page;
+use flotilla_format::hash_bytes;
 use flotilla_testkit::{CacheState, Client, Metrics, Response, build_pipeline, wait_until};
 use serde_json::json;
 
@@ -39,7 +39,7 @@ async fn write_to_layer(client: &Client, sql: &str) {
 async fn update_that_keeps_the_hash_of_its_page_survives_a_snapshot() {
     let values = [[100, 0], [0, 100]].map(build_value);
     let compute_hash =
-        |value: &Vec<u8>| hash_page(&[&[7; PAGE_BYTES - VALUE_BYTES], &value[..]].concat());
+        |value: &Vec<u8>| hash_bytes(&[&[7; PAGE_BYTES - VALUE_BYTES], &value[..]].concat());
     assert_eq!(compute_hash(&values[0]), compute_hash(&values[1]));
     let [old_hex, new_hex] =
         values.map(|value| value.iter().map(|byte| format!("{byte:02X}")).collect::<String>());
@@ -74,7 +74,7 @@ pub async fn send_colliding_bodies(client: &Client) -> Response {
         body.replace_range(208..213, second_word);
         body
     });
-    assert_eq!(hash_page(bodies[0].as_bytes()), hash_page(bodies[1].as_bytes()));
+    assert_eq!(hash_bytes(bodies[0].as_bytes()), hash_bytes(bodies[1].as_bytes()));
 
     let [first_body, second_body] = &bodies;
     send_keyed_request(client, "key", first_body).await.unwrap().require_success().unwrap();

@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{create_corruption_error, get_serialized_size};
+use crate::hash::hash_bytes;
 use crate::validation::decode_layer_length;
 use crate::{DatabaseEntry, DatabaseName, FormatError, LayerRef, PackId, StoredFormat};
 
@@ -66,7 +66,7 @@ impl CatalogBlockRef {
 
     pub fn decode_entries(&self, bytes: &[u8]) -> Result<Vec<DatabaseEntry>, FormatError> {
         let CatalogBlock(entries) = CatalogBlock::decode(bytes)?;
-        if xxh3_64(bytes) != self.hash {
+        if hash_bytes(bytes) != self.hash {
             return Err(create_corruption_error("the catalog block is another one"));
         }
         let is_sorted = entries.is_sorted_by(|left, right| left.name < right.name);

@@ -2,20 +2,18 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{FormatError, create_corruption_error};
+use crate::hash::hash_bytes;
 
-/// Pages are compared in words of this size. Every page size is a multiple of it.
+/// Pages are compared in words of this size.
 const WORD_BYTES: usize = 8;
+/// The words of one mask. Every page size is a multiple of it.
+const GROUP_BYTES: usize = 64 * WORD_BYTES;
 const MAX_PAGE_BYTES: usize = 64 << 10;
 static ZERO_PAGE: [u8; MAX_PAGE_BYTES] = [0; MAX_PAGE_BYTES];
 
 type Word = [u8; WORD_BYTES];
-
-pub fn hash_page(page: &[u8]) -> u64 {
-    xxh3_64(page)
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageDiff {
@@ -31,17 +29,11 @@ pub struct PageDiff {
 
 impl PageDiff {
     pub fn compute(page_number: u32, base: Option<&[u8]>, page: &[u8]) -> Self {
-        let base_words = base.unwrap_or(&ZERO_PAGE[..page.len()]).as_chunks::<WORD_BYTES>().0;
-        let words = page.as_chunks::<WORD_BYTES>().0;
-        let compare_group = |(words, base_words): (&[Word], &[Word])| {
-            let pairs = words.iter().zip(base_words).enumerate();
-            pairs.fold(0, |mask, (index, (word, base))| mask | u64::from(word != base) << index)
-        };
-        // `memcmp` skips the unchanged groups, which are most.
-        let groups = words.chunks(64).zip(base_words.chunks(64));
-        let masks = groups.map(|group| if group.0 == group.1 { 0 } else { compare_group(group) });
-        let runs = encode_runs(words, masks);
-        Self { page_number, has_base: base.is_some(), hash: hash_page(page), runs }
+        let mut masks = [0; MAX_PAGE_BYTES / GROUP_BYTES];
+        let masks = &mut masks[..page.len() / GROUP_BYTES];
+        compare_pages(base.unwrap_or(&ZERO_PAGE[..page.len()]), page, masks);
+        let runs = encode_runs(page.as_chunks().0, masks.iter().copied());
+        Self { page_number, has_base: base.is_some(), hash: hash_bytes(page), runs }
     }
 
     /// Returns the bytes that the diff holds on the heap.
@@ -54,7 +46,7 @@ impl PageDiff {
         self.visit_runs(page.len(), |start, bytes| {
             page[start..][..bytes.len()].copy_from_slice(bytes);
         })?;
-        if hash_page(page) != self.hash {
+        if hash_bytes(page) != self.hash {
             return Err(self.create_error("the hash of the replayed page does not match"));
         }
         Ok(())
@@ -102,7 +94,40 @@ impl PageDiff {
     }
 }
 
-/// Bit `i` of mask `m` tells whether word `64 * m + i` has changed.
+/// Sets bit `i` of mask `m` if word `64 * m + i` has changed. It has no branch, so that the cache misses of a base overlap.
+#[inline(always)]
+fn compare_words(base: &[u8], page: &[u8], masks: &mut [u64]) {
+    let groups = base.as_chunks::<GROUP_BYTES>().0.iter().zip(page.as_chunks::<GROUP_BYTES>().0);
+    for (mask, (base_group, group)) in masks.iter_mut().zip(groups) {
+        let read_word = |group: &[u8; GROUP_BYTES], index: usize| {
+            u64::from_ne_bytes(group.as_chunks().0[index])
+        };
+        *mask = (0..64).fold(0, |mask, index| {
+            mask | u64::from(read_word(base_group, index) != read_word(group, index)) << index
+        });
+    }
+}
+
+/// Runs `compare_words` with the vector instructions that the processor has.
+fn compare_pages(base: &[u8], page: &[u8], masks: &mut [u64]) {
+    assert!(
+        base.len() == page.len() && page.len() == masks.len() * GROUP_BYTES,
+        "invalid page size"
+    );
+    #[cfg(target_arch = "x86_64")]
+    #[expect(unsafe_code, reason = "the build's target lacks AVX2")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn compare_with_avx2(base: &[u8], page: &[u8], masks: &mut [u64]) {
+            compare_words(base, page, masks);
+        }
+        // SAFETY: The processor has AVX2.
+        return unsafe { compare_with_avx2(base, page, masks) };
+    }
+    compare_words(base, page, masks);
+}
+
+/// `masks` are those of `compare_words`.
 fn encode_runs(words: &[Word], masks: impl Iterator<Item = u64>) -> Bytes {
     // The indexes at which a run starts or ends.
     let mut bounds: Vec<usize> = Vec::with_capacity(32);

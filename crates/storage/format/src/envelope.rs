@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
+
+use crate::hash::hash_bytes;
 
 /// The highest version of any kind.
 pub const FORMAT_VERSION: u16 = 4;
@@ -105,7 +106,7 @@ pub(crate) fn decode_payload_with_field<T: DeserializeOwned, F: DeserializeOwned
 fn encode_payload_after<T: StoredFormat>(prefix: &[u8], payload: &impl Serialize) -> Bytes {
     let header = [prefix, &MAGIC, &T::KIND, &T::VERSION.to_le_bytes()].concat();
     let mut bytes = serialize_after(&header, payload);
-    bytes.extend_from_slice(&xxh3_64(&bytes[prefix.len()..]).to_le_bytes());
+    bytes.extend_from_slice(&hash_bytes(&bytes[prefix.len()..]).to_le_bytes());
     bytes.into()
 }
 
@@ -119,7 +120,7 @@ pub(crate) fn decode_envelope<T: StoredFormat>(bytes: &[u8]) -> Result<T, Format
         .split_last_chunk::<CHECKSUM_LENGTH>()
         .filter(|(content, _)| content.len() >= HEADER_LENGTH && content.starts_with(&MAGIC))
         .ok_or_else(|| create_corruption_error("the magic number is missing"))?;
-    if xxh3_64(content).to_le_bytes() != *checksum {
+    if hash_bytes(content).to_le_bytes() != *checksum {
         return Err(create_corruption_error("the checksum does not match"));
     }
     let decode_payload = match get_format_version(content).unwrap_or_default() {

@@ -4,7 +4,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use xxhash_rust::xxh3::xxh3_64;
+
+use crate::hash::hash_bytes;
 
 /// One life of a node, from its start until it is sealed. Random, and never reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -71,7 +72,7 @@ impl DatabaseName {
     }
 
     pub fn get_shard(&self, shard_count: u32) -> ShardId {
-        ShardId((xxh3_64(self.0.as_bytes()) % u64::from(shard_count)) as u32)
+        ShardId((hash_bytes(self.0.as_bytes()) % u64::from(shard_count)) as u32)
     }
 }
 

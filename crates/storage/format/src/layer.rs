@@ -6,12 +6,12 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compression::compress_block;
 use crate::envelope::{FormatError, create_corruption_error, decode_extensible, serialize_after};
+use crate::hash::hash_bytes;
 use crate::validation::decode_layer_length;
-use crate::{Epoch, PageDiff, StoredFormat, hash_page};
+use crate::{Epoch, PageDiff, StoredFormat};
 
 /// The bit of `LayerPage::length` that marks a diff.
 const DIFF_FLAG: u32 = 1 << 31;
@@ -57,7 +57,7 @@ impl LayerRef {
     /// Decodes the layer's first `index_length` bytes.
     pub fn decode_index(&self, bytes: &[u8]) -> Result<LayerIndex, FormatError> {
         let index = LayerIndex::decode(bytes)?;
-        if xxh3_64(bytes) != self.index_hash {
+        if hash_bytes(bytes) != self.index_hash {
             return Err(create_corruption_error("the index belongs to another layer"));
         }
         Ok(index)
@@ -115,7 +115,7 @@ impl LayerPage {
     }
 
     fn check_hash(&self, bytes: &[u8]) -> Result<(), FormatError> {
-        if hash_page(bytes) != self.hash {
+        if hash_bytes(bytes) != self.hash {
             let page_number = self.page_number;
             return Err(create_corruption_error(format!(
                 "the hash of page {page_number} does not match"
@@ -158,7 +158,7 @@ impl LayerBuilder {
     pub fn add_page(&mut self, page_number: u32, page: &[u8]) {
         compress_block(&[], page, |compressed| {
             let bytes = if compressed.len() < page.len() { compressed } else { page };
-            self.add_entry(page_number, hash_page(page), bytes, 0);
+            self.add_entry(page_number, hash_bytes(page), bytes, 0);
         });
     }
 
@@ -169,7 +169,7 @@ impl LayerBuilder {
 
     pub fn add_diff(&mut self, diff: &PageDiff) {
         let bytes = serialize_after(&[], diff);
-        self.add_entry(diff.page_number, hash_page(&bytes), &bytes, DIFF_FLAG);
+        self.add_entry(diff.page_number, hash_bytes(&bytes), &bytes, DIFF_FLAG);
     }
 
     fn add_entry(&mut self, page_number: u32, hash: u64, bytes: &[u8], flags: u32) {
@@ -191,7 +191,7 @@ impl LayerBuilder {
             offset: offset as u32,
             length: (pack_bytes.len() - offset) as u32,
             index_length: index.len() as u32,
-            index_hash: xxh3_64(&index),
+            index_hash: hash_bytes(&index),
             page_count: self.index.0.len() as u32,
         }
     }

@@ -6,6 +6,7 @@ mod compression;
 mod counters;
 mod diff;
 mod envelope;
+mod hash;
 mod history;
 mod ids;
 pub mod keys;
@@ -24,11 +25,12 @@ mod validation;
 
 pub use catalog::{Catalog, CatalogBlock, CatalogBlockRef};
 pub use counters::{Epoch, Lsn, Sequence, Slot};
-pub use diff::{PageDiff, hash_page};
+pub use diff::PageDiff;
 pub use envelope::{
     FORMAT_VERSION, FormatError, StoredFormat, decode_extensible, decode_with_field,
     encode_with_field, get_format_version,
 };
+pub use hash::hash_bytes;
 pub use history::*;
 pub use ids::*;
 pub use layer::{LayerBuilder, LayerIndex, LayerPage, LayerRef, PackId};

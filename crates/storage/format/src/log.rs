@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{
     CHECKSUM_LENGTH, create_corruption_error, decode_envelope, encode_envelope_after,
     get_serialized_size, has_kind,
 };
+use crate::hash::hash_bytes;
 use crate::{FormatError, IncarnationId, Lsn, Sequence, ShardId, Slot, StoredFormat};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +136,7 @@ impl BatchPart {
             (Vec::with_capacity(batch.len()), bytes.len().saturating_sub(CHECKSUM_LENGTH));
         for entries in batch.chunk_by(|left, right| left.1.shard == right.1.shard).rev() {
             let length: usize = entries.iter().map(get_serialized_size).sum();
-            let (offset, hash) = (end - length, xxh3_64(&bytes[end - length..end]));
+            let (offset, hash) = (end - length, hash_bytes(&bytes[end - length..end]));
             let part = Self { slot, offset: offset as u32, length: length as u32, hash };
             parts.extend(entries.iter().rev().map(|(lsn, _)| (*lsn, part)));
             end = offset;
@@ -150,7 +150,7 @@ impl BatchPart {
     }
 
     pub fn decode_entries(&self, mut bytes: &[u8]) -> Result<Vec<LogEntry>, FormatError> {
-        if xxh3_64(bytes) != self.hash {
+        if hash_bytes(bytes) != self.hash {
             return Err(create_corruption_error("the hash of a part of the batch does not match"));
         }
         let mut entries = Vec::new();

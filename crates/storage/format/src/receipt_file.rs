@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::envelope::{FormatError, create_corruption_error, decode_extensible};
+use crate::hash::hash_with_seed;
 use crate::record::{decompress_value, encode_compressed};
 use crate::{DatabaseId, PackId, Receipt, ReceiptKey, StoredFormat};
 
@@ -74,10 +74,10 @@ impl ReceiptKey {
     pub fn compute_fingerprint(&self) -> u32 {
         let hash = match self {
             Self::Client { database_id, key } => {
-                xxh3_64_with_seed(key.as_bytes(), database_id.0 as u64)
+                hash_with_seed(key.as_bytes(), database_id.0 as u64)
             }
             Self::Forwarded { sender, request_id } => {
-                xxh3_64_with_seed(&request_id.to_le_bytes(), sender.0)
+                hash_with_seed(&request_id.to_le_bytes(), sender.0)
             }
         };
         hash as u32
