@@ -3,22 +3,43 @@
 //! A request's memory is often freed by another thread than the one that allocated it. mimalloc returns such
 //! a block to its first thread, and reuses any block only after the rest of its page, so most allocations miss
 //! the processor's caches. This cache reuses the block that the thread has freed last
-//! (`journal/request-path.md`).
+//! (`journal/request-path.md`). Database pages are freed in bursts that no such cache holds, so the threads
+//! exchange those through a depot.
 
 #![expect(unsafe_code, reason = "an allocator handles raw memory")]
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
+use std::sync::Mutex;
 
 const ALIGNMENT: usize = 16;
 const MAX_BLOCK_BYTES: usize = 16 << 10;
 /// Block sizes are the multiples of 16 up to 256, and then have eight steps for each doubling.
 const CLASS_COUNT: usize = 64;
-/// For each class and thread, so a thread keeps at most 2 MiB.
+/// For each class and thread, so a thread keeps about 2 MiB at most.
 const MAX_CACHED_BYTES: usize = 32 << 10;
 /// For each class and thread.
 const MAX_CACHED_BLOCK_COUNT: usize = 126;
+/// The class of 4 KiB, the default page size.
+const PAGE_CLASS: usize = 47;
+/// The number of blocks that move between a thread and the depot at once. A thread keeps twice as many.
+const TRANSFER_BLOCK_COUNT: usize = 32;
+/// 16 MiB, or the pages that a few snapshots free.
+const MAX_DEPOT_BLOCK_COUNT: usize = 4096;
+
+/// A stack of free blocks of `PAGE_CLASS`.
+struct Depot {
+    block_count: usize,
+    blocks: [*mut u8; MAX_DEPOT_BLOCK_COUNT],
+}
+
+// SAFETY: Nothing else refers to a free block.
+unsafe impl Send for Depot {}
+
+/// The standard mutex never allocates. No thread waits for it: the process's allocator serves it instead.
+static DEPOT: Mutex<Depot> =
+    Mutex::new(Depot { block_count: 0, blocks: [ptr::null_mut(); MAX_DEPOT_BLOCK_COUNT] });
 
 /// A stack of free blocks. It is no linked list, because a freed block is often outside the processor's caches, and
 /// reading a link from it would stall the allocation.
@@ -60,16 +81,25 @@ pub struct ThreadCache<A>(pub A);
 unsafe impl<A: GlobalAlloc> GlobalAlloc for ThreadCache<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let block = find_class(layout)
-            .and_then(|(class, _)| FREE_LISTS.with(|lists| lists[class].pop_block()));
+        let block = find_class(layout).and_then(|(class, _)| {
+            FREE_LISTS.with(|lists| {
+                let list = &lists[class];
+                list.pop_block()
+                    .or_else(|| list.uses_depot(class).then(|| list.pop_from_depot())?)
+            })
+        });
         // SAFETY: The size is not zero.
         block.unwrap_or_else(|| unsafe { self.0.alloc(get_block_layout(layout)) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let is_cached = find_class(layout)
-            .is_some_and(|(class, _)| FREE_LISTS.with(|lists| lists[class].push_block(block)));
+        let is_cached = find_class(layout).is_some_and(|(class, _)| {
+            FREE_LISTS.with(|lists| {
+                let list = &lists[class];
+                list.push_block(block) || list.uses_depot(class) && list.push_to_depot(block)
+            })
+        });
         if !is_cached {
             // SAFETY: `A` has allocated `block` with this layout.
             unsafe { self.0.dealloc(block, get_block_layout(layout)) }
@@ -136,6 +166,36 @@ impl FreeList {
         self.block_count.set(index + 1);
         true
     }
+
+    #[inline]
+    fn uses_depot(&self, class: usize) -> bool {
+        class == PAGE_CLASS && self.capacity.get() > 0
+    }
+
+    /// Fills the empty list from the depot, and takes a block.
+    #[inline(never)]
+    fn pop_from_depot(&self) -> Option<*mut u8> {
+        let mut depot = DEPOT.try_lock().ok()?;
+        let count = TRANSFER_BLOCK_COUNT.min(depot.block_count);
+        depot.block_count -= count;
+        for (cell, block) in self.blocks[..count].iter().zip(&depot.blocks[depot.block_count..]) {
+            cell.set(*block);
+        }
+        self.block_count.set(count);
+        self.pop_block()
+    }
+
+    /// Moves blocks of the full list to the depot, and then tries `push_block` again.
+    #[inline(never)]
+    fn push_to_depot(&self, block: *mut u8) -> bool {
+        let Ok(mut depot) = DEPOT.try_lock() else { return false };
+        let Depot { block_count, blocks } = &mut *depot;
+        let free_slots = blocks[*block_count..].iter_mut().take(TRANSFER_BLOCK_COUNT);
+        for (slot, block) in free_slots.zip(std::iter::from_fn(|| self.pop_block())) {
+            (*slot, *block_count) = (block, *block_count + 1);
+        }
+        self.push_block(block)
+    }
 }
 
 /// Calls `visit` with each of the calling thread's lists, and the layout of its blocks.
@@ -153,6 +213,7 @@ pub fn enable_thread_cache() {
     visit_free_lists(|list, layout| {
         list.capacity.set((MAX_CACHED_BYTES / layout.size()).min(MAX_CACHED_BLOCK_COUNT));
     });
+    FREE_LISTS.with(|lists| lists[PAGE_CLASS].capacity.set(2 * TRANSFER_BLOCK_COUNT));
 }
 
 /// Returns the calling thread's cached blocks to the allocator.
@@ -182,6 +243,6 @@ mod tests {
             assert_eq!(class_sizes[class], layout.size());
             assert_eq!(find_class(layout), Some((class, layout)));
         }
-        assert_eq!(class_sizes.len(), CLASS_COUNT);
+        assert_eq!((class_sizes.len(), class_sizes[PAGE_CLASS]), (CLASS_COUNT, 4096));
     }
 }

@@ -68,3 +68,22 @@ fn block_of_another_thread_is_reused_by_the_thread_that_frees_it() {
     assert_eq!(buffer.as_ptr(), address);
     disable_thread_cache();
 }
+
+#[test]
+fn pages_that_one_thread_frees_serve_another_up_to_the_limit_of_the_depot() {
+    const PAGE_BYTES: usize = 4096;
+    let create_pages = || Vec::from_iter((0..10_000).map(|index| vec![index as u8; PAGE_BYTES]));
+    let pages = create_pages();
+    let free_pages = || {
+        enable_thread_cache();
+        drop(pages);
+        disable_thread_cache();
+    };
+    std::thread::spawn(free_pages).join().unwrap();
+    enable_thread_cache();
+    let initial_bytes = LIVE_BYTES.get();
+    let pages = create_pages();
+    let page_bytes = (LIVE_BYTES.get() - initial_bytes) as usize - size_of_val(&pages[..]);
+    assert_eq!(page_bytes / PAGE_BYTES, 10_000 - 4096);
+    assert!((0..).zip(&pages).all(|(index, page)| page.iter().all(|byte| *byte == index as u8)));
+}
