@@ -229,6 +229,13 @@ impl Log {
         self.config.max_unsegmented_bytes.saturating_sub(self.get_unsegmented_bytes())
     }
 
+    /// Returns 0 while segments keep up, with one group in flight and the next one filling, and 1 at their limit.
+    pub fn get_segment_pressure(&self) -> f64 {
+        let usual_free_bytes =
+            self.config.max_unsegmented_bytes - 2 * self.get_early_segment_bytes();
+        1.0 - (self.get_free_bytes() as f64 / usual_free_bytes as f64).min(1.0)
+    }
+
     pub fn get_unsegmented_bytes(&self) -> u64 {
         self.unsegmented_bytes.load(Ordering::Relaxed)
     }

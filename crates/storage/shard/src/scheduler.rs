@@ -17,11 +17,13 @@ use crate::snapshot_policy::{
 use crate::{Shard, ShardContext};
 
 const TICK: Duration = Duration::from_millis(25);
-/// Enough for 1,000 snapshots a second, of two store round trips each.
-const MAX_RUNNING_COUNT: usize = 48;
+/// Enough for 1,500 snapshots a second, each of which waits for the pace and for three store round trips.
+const MAX_RUNNING_COUNT: usize = 96;
 /// Running snapshots hold at most one part in this many of the backlog limit. On a slow link, further
 /// ones would only fix their content earlier.
 const RUNNING_BYTES_DIVISOR: u64 = 4;
+/// The share is above one part in this many of the backlog limit while snapshots keep up.
+const USUAL_SHARE_DIVISOR: u64 = 4;
 /// Below one part in this many of the backlog limit, the share no longer covers the busiest databases.
 const LOW_SHARE_DIVISOR: u64 = 12;
 /// Segments, and shards with too many records, catch up in about this time, also while writes wait for them.
@@ -173,7 +175,10 @@ impl OwnedShards {
         let max_record_bytes = get_max_shard_record_bytes(config);
         let excess_bytes: u64 =
             shards.iter().map(|shard| shard.record_bytes.saturating_sub(max_record_bytes)).sum();
+        let usual_share_bytes = (config.max_backlog_bytes / USUAL_SHARE_DIVISOR).max(1);
+        let budget_pressure = 1.0 - budget.share_bytes as f64 / usual_share_bytes as f64;
         let backlog = Backlog {
+            pressure: budget_pressure.max(log.get_segment_pressure()),
             min_rate: backlog_bytes as f64 / snapshot_time.as_secs_f64()
                 + (log.get_unsegmented_bytes() + excess_bytes) as f64 / CATCH_UP_TIME.as_secs_f64(),
             is_awaited: budget.shortage_bytes > 0

@@ -98,7 +98,7 @@ fn measure_hedge_delay(size: usize) -> Duration {
             log_store.try_put("log", Bytes::new()).await.unwrap();
         }
     }));
-    store.record_upload_demand(0, Backlog { min_rate: 0.0, is_awaited: true });
+    store.record_upload_demand(0, Backlog { is_awaited: true, ..Backlog::default() });
     let start_time = Instant::now();
     runtime.spawn(Pool::Background, async move { store.put("pack", vec![0; size].into()).await });
     while backend.count_keys("pack", 2) == 0 {

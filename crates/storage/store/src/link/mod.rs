@@ -57,9 +57,7 @@ impl Link {
     }
 
     pub fn record_demand(&self, new_bytes: u64, backlog: Backlog) {
-        let mut pacer = self.pacer.lock();
-        pacer.demand.add_bytes(new_bytes, self.runtime.get_monotonic_time());
-        pacer.backlog = backlog;
+        self.pacer.lock().record_demand(new_bytes, backlog, self.runtime.get_monotonic_time());
     }
 
     pub fn has_burst(&self) -> bool {

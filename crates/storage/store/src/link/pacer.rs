@@ -11,6 +11,9 @@ use crate::TrafficClass::{self, Compaction, Deferrable, Move};
 pub(super) const BASE_UPLOAD_RATE: f64 = 1e6;
 /// The excess over 1 is for compaction, and lets writes that wait for checkpoints raise the rate.
 const DEMAND_FACTOR: f64 = 1.25;
+/// At a `Backlog::pressure` of 1, the pace is this multiple of the recent demand. It thus follows a step in the load, or
+/// an error of the estimate, before writes wait.
+const PRESSURE_FACTOR: f64 = 4.0;
 /// The debt of compaction raises the pace up to this multiple of the demand, or else up to this rate. An inherited
 /// debt of any size therefore leaves the link to the log.
 const MAX_DEBT_FACTOR: f64 = 2.0;
@@ -30,18 +33,21 @@ const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
 
 /// An exponentially weighted average in bytes per second.
 #[derive(Default)]
-pub(super) struct AverageRate<const SECONDS: u32> {
+pub(super) struct AverageRate<const WINDOW_MS: u32> {
     rate: f64,
     update_time: Duration,
 }
 
-impl<const SECONDS: u32> AverageRate<SECONDS> {
+impl<const WINDOW_MS: u32> AverageRate<WINDOW_MS> {
+    const WINDOW_SECONDS: f64 = WINDOW_MS as f64 / 1e3;
+
     pub fn get_rate(&self, now: Duration) -> f64 {
-        self.rate * (-now.saturating_sub(self.update_time).as_secs_f64() / f64::from(SECONDS)).exp()
+        self.rate
+            * (-now.saturating_sub(self.update_time).as_secs_f64() / Self::WINDOW_SECONDS).exp()
     }
 
     pub fn add_bytes(&mut self, byte_count: u64, now: Duration) {
-        let rate = self.get_rate(now) + byte_count as f64 / f64::from(SECONDS);
+        let rate = self.get_rate(now) + byte_count as f64 / Self::WINDOW_SECONDS;
         *self = Self { rate, update_time: now };
     }
 }
@@ -51,6 +57,8 @@ impl<const SECONDS: u32> AverageRate<SECONDS> {
 pub struct Backlog {
     /// The rate that uploads it in time. It covers bytes of no recent commit, such as inherited ones.
     pub min_rate: f64,
+    /// From 0 at its usual size to 1 at its limit.
+    pub pressure: f64,
     /// Whether writes wait for it, or are about to.
     pub is_awaited: bool,
 }
@@ -67,15 +75,17 @@ pub struct CompactionDemand {
 #[derive(Default)]
 pub(super) struct Pacer {
     /// The bytes that accepted commits will need in segments and snapshots.
-    pub demand: AverageRate<4>,
+    pub demand: AverageRate<4000>,
+    /// The same within about the time in which the highest load fills the write budget.
+    recent_demand: AverageRate<500>,
     pub backlog: Backlog,
     pub compaction: CompactionDemand,
     /// Until these times, no chunk is sent and no paced download starts.
     pub upload_resume_time: Duration,
     pub download_resume_time: Duration,
-    pub awaited_uploads: AverageRate<1>,
-    pub awaited_downloads: AverageRate<1>,
-    pub move_downloads: AverageRate<1>,
+    pub awaited_uploads: AverageRate<1000>,
+    pub awaited_downloads: AverageRate<1000>,
+    pub move_downloads: AverageRate<1000>,
     /// When the transfers so far will have ended at the paced rate.
     upload_end_time: Duration,
     pub download_end_times: [Duration; PACED_DOWNLOADS.len()],
@@ -95,6 +105,12 @@ fn reserve_time(end_time: &mut Duration, byte_count: u64, rate: f64, now: Durati
 }
 
 impl Pacer {
+    pub fn record_demand(&mut self, new_bytes: u64, backlog: Backlog, now: Duration) {
+        self.demand.add_bytes(new_bytes, now);
+        self.recent_demand.add_bytes(new_bytes, now);
+        self.backlog = backlog;
+    }
+
     /// Returns the bytes per second of all paced uploads. The awaited rate grows while it is used, so
     /// that a 10 MB import stays well below the link's rate, and a 1 GB import reaches it.
     pub fn get_upload_rate(&self, has_awaited_upload: bool, now: Duration) -> f64 {
@@ -102,8 +118,10 @@ impl Pacer {
         let demand = self.demand.get_rate(now);
         let debt_rate =
             (demand + self.compaction.rate).min(MAX_DEBT_RATE.max(MAX_DEBT_FACTOR * demand));
-        let rate =
-            BASE_UPLOAD_RATE + self.backlog.min_rate.max(DEMAND_FACTOR * demand).max(debt_rate);
+        let pressure_rate =
+            PRESSURE_FACTOR * self.backlog.pressure * self.recent_demand.get_rate(now);
+        let backlog_rate = self.backlog.min_rate.max(pressure_rate);
+        let rate = BASE_UPLOAD_RATE + backlog_rate.max(DEMAND_FACTOR * demand).max(debt_rate);
         if has_awaited_upload || self.has_waiting_writes() { rate.max(awaited_rate) } else { rate }
     }
 
@@ -168,6 +186,18 @@ mod tests {
     fn writes_that_wait_for_uploads_raise_the_rate() {
         let rate = measure_upload_rate(|uploaded_bytes| uploaded_bytes);
         assert!(rate > 50, "{rate} MB/s");
+    }
+
+    #[test]
+    fn the_pace_follows_a_step_in_the_demand_before_the_backlog_is_at_its_limit() {
+        const MAX_EXCESS_BYTES: f64 = 200e6;
+        let (mut pacer, mut excess_bytes) = (Pacer::default(), 0.0);
+        for now in (0..10_000).map(Duration::from_millis) {
+            let pressure = excess_bytes / MAX_EXCESS_BYTES;
+            assert!(pressure < 0.67, "the pressure is {pressure} after {now:?}");
+            pacer.record_demand(500_000, Backlog { pressure, ..Backlog::default() }, now);
+            excess_bytes = (excess_bytes + 5e5 - pacer.get_upload_rate(false, now) / 1e3).max(0.0);
+        }
     }
 
     #[test]
