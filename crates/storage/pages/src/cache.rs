@@ -21,10 +21,17 @@ use crate::loader::MissHistory;
 use crate::pack_writer::SNAPSHOT_BUFFER_BYTES;
 use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
 use crate::recent_blocks::RecentBlocks;
-use crate::{CacheDevice, Page};
+use crate::{CacheDevice, Layer, Page};
 
 /// The memory that a cache needs for an entry, apart from its value.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
+/// The indexes take up to this many eighths of the memory, which describe the default disk cache. A read without
+/// its index decodes all of it, and costs several times as much as one without its page.
+const MAX_INDEX_EIGHTHS: u64 = 3;
+/// The pages get what the indexes leave of this many eighths. The rest is for recent blocks.
+const DECODED_EIGHTHS: u64 = 6;
+/// Their division is computed again once this fraction of their memory is in new indexes.
+const RESIZE_DIVISOR: u64 = 128;
 /// For about 10,000 databases.
 const MISS_HISTORY_BYTES: u64 = 1 << 20;
 /// With less, prefetched blocks evict each other, and without a disk every page costs a fetch.
@@ -76,6 +83,10 @@ pub struct PageStore {
     pub(crate) store: Store,
     pub(crate) pages: Cache<PageKey, CachedPage>,
     pub(crate) indexes: Cache<PackPosition, Arc<LayerIndex>>,
+    /// The memory of `pages` and `indexes` together.
+    decoded_bytes: u64,
+    /// The size of all indexes that were ever cached.
+    inserted_index_bytes: AtomicU64,
     pub(crate) recent_blocks: Mutex<RecentBlocks>,
     pub(crate) disk_blocks: Cache<PackPosition, Arc<DiskBlock>>,
     pub(crate) disk: Arc<Disk>,
@@ -98,15 +109,20 @@ pub struct PageStore {
 
 impl PageStore {
     pub fn new(store: Store, device: Arc<dyn CacheDevice>, config: CacheConfig) -> Arc<Self> {
-        let get_index_size =
-            |index: &Arc<LayerIndex>| (index.0.len() * size_of::<LayerPage>()) as u64;
+        let decoded_bytes = config.memory_bytes / 8 * DECODED_EIGHTHS;
         let fetched_bytes = (config.memory_bytes / 4).max(MIN_FETCHED_BYTES);
         // A block is written before its insertion evicts another.
         let reserve_bytes = (config.disk_bytes / 32).max(BLOCK_BYTES as u64);
         let page_store = Arc::new(Self {
             store,
-            pages: create_cache(config.memory_bytes / 8 * 5, 4096, |(_, page)| page.len() as u64),
-            indexes: create_cache(config.memory_bytes / 8, 2048, get_index_size),
+            pages: create_cache(decoded_bytes, 4096, |(_, page)| page.len() as u64),
+            indexes: create_cache(
+                config.memory_bytes / 8 * MAX_INDEX_EIGHTHS,
+                2048,
+                get_index_size,
+            ),
+            decoded_bytes,
+            inserted_index_bytes: AtomicU64::new(0),
             recent_blocks: Mutex::new(RecentBlocks::new(fetched_bytes)),
             disk_blocks: create_cache(
                 config.disk_bytes.saturating_sub(reserve_bytes),
@@ -129,6 +145,20 @@ impl PageStore {
         });
         page_store.restore_disk_index();
         page_store
+    }
+
+    pub(crate) fn cache_index(&self, layer: &Layer, index: &Arc<LayerIndex>) {
+        layer.page_filter.set_pages(index.0.iter().map(|entry| entry.page_number));
+        self.indexes.insert(layer.get_position(), index.clone());
+        let size = get_index_size(index) + ENTRY_OVERHEAD_BYTES;
+        let step_bytes = (self.decoded_bytes / RESIZE_DIVISOR).max(1);
+        if self.inserted_index_bytes.fetch_add(size, Ordering::Relaxed) % step_bytes + size
+            >= step_bytes
+        {
+            self.pages.set_capacity(
+                self.decoded_bytes.saturating_sub(self.indexes.weight() + step_bytes),
+            );
+        }
     }
 
     pub fn get_snapshot_buffer_bytes(&self) -> usize {
@@ -154,6 +184,10 @@ impl PageStore {
             disk_bytes: self.disk_blocks.weight(),
         }
     }
+}
+
+fn get_index_size(index: &Arc<LayerIndex>) -> u64 {
+    (index.0.capacity() * size_of::<LayerPage>()) as u64
 }
 
 fn create_cache<K: Eq + Hash, V: Clone>(

@@ -2,7 +2,6 @@
 //! freeing memory depends only on uploads.
 
 use crate::layer::get_region_layers;
-use crate::page_filter::PageFilter;
 use crate::region::RegionPages;
 use crate::{Layer, Layers, PackWriter, Page, PageStore, Version};
 
@@ -22,7 +21,7 @@ impl PageStore {
         layer: &Layer,
         pages: Vec<(u32, Option<Page>)>,
     ) {
-        layer.page_filter.get_or_init(|| PageFilter::new(pages.iter().map(|(number, _)| *number)));
+        layer.page_filter.set_pages(pages.iter().map(|(number, _)| *number));
         for (page_number, image) in pages {
             let Some(image) = image else { continue };
             let key = (version.database_id, page_number);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 use flotilla_format::keys::format_pack_key;
 use flotilla_format::{LayerRef, PackId, Sequence, ShardId};
@@ -56,7 +56,7 @@ pub struct Layer {
     pub reference: LayerRef,
     pub(crate) pack: PackReference,
     /// Set once a flush has written the layer or a read has seen its index. It outlasts the cached index.
-    pub(crate) page_filter: OnceLock<Box<PageFilter>>,
+    pub(crate) page_filter: PageFilter,
     /// Set once `PageStore::load_initial_blocks` has run for a version that starts with this layer.
     pub(crate) initial_load: OnceCell<()>,
     /// Held during the fetch of the index, so that concurrent reads share it.
@@ -81,6 +81,19 @@ pub(crate) fn get_region_layers(layers: &[Arc<Layer>], region: u32) -> &[Arc<Lay
     &layers[start..end]
 }
 
+/// Returns those of `layers` that may have the page, newest first. Each test of a layer is a cache miss, so it
+/// searches for the region once.
+pub(crate) fn list_page_layers(
+    layers: &[Arc<Layer>],
+    region: u32,
+    page_number: u32,
+) -> impl Iterator<Item = &Arc<Layer>> + Clone {
+    let start = layers.partition_point(|layer| layer.reference.region < region);
+    let region_layers =
+        layers[start..].iter().take_while(move |layer| layer.reference.region == region);
+    region_layers.filter(move |layer| layer.page_filter.may_contain(page_number))
+}
+
 impl Layer {
     #[cfg(test)]
     pub(crate) fn open_detached(reference: LayerRef) -> Arc<Self> {
@@ -88,7 +101,7 @@ impl Layer {
         Arc::new(Self {
             reference,
             pack,
-            page_filter: OnceLock::new(),
+            page_filter: PageFilter::new(),
             initial_load: OnceCell::new(),
             index_lock: ().into(),
             is_retained: false.into(),
@@ -98,10 +111,6 @@ impl Layer {
 
     pub(crate) fn get_position(&self) -> PackPosition {
         (self.reference.pack, self.reference.offset)
-    }
-
-    pub(crate) fn may_contain(&self, page_number: u32) -> bool {
-        self.page_filter.get().is_none_or(|filter| filter.may_contain(page_number))
     }
 
     pub fn get_pack_size(&self) -> u32 {
@@ -177,7 +186,7 @@ impl PackSet {
         Arc::new(Layer {
             reference,
             pack,
-            page_filter: OnceLock::new(),
+            page_filter: PageFilter::new(),
             initial_load: OnceCell::new(),
             index_lock: ().into(),
             is_retained: false.into(),

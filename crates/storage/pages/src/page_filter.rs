@@ -1,26 +1,42 @@
 //! Tells which pages a layer has without its index, so that a read skips the other layers of its region.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 /// The pages of a region at the default page size. With smaller pages, several share a bit.
 const BIT_COUNT: usize = 2048;
+const WORD_COUNT: usize = BIT_COUNT / 64;
 
-pub(crate) struct PageFilter([u64; BIT_COUNT / 64]);
+/// It has every page until `set_pages`, so a test reads one word, and no pointer or flag before it.
+pub(crate) struct PageFilter([AtomicU64; WORD_COUNT]);
 
 fn locate_bit(page_number: u32) -> (usize, u64) {
-    (page_number as usize % BIT_COUNT / 64, 1 << (page_number % 64))
+    let bit = page_number.wrapping_sub(1) as usize % BIT_COUNT;
+    (bit / 64, 1 << (bit % 64))
 }
 
 impl PageFilter {
-    pub fn new(page_numbers: impl Iterator<Item = u32>) -> Box<Self> {
-        let mut filter = Box::new(Self([0; _]));
-        for (index, mask) in page_numbers.map(locate_bit) {
-            filter.0[index] |= mask;
-        }
-        filter
+    pub fn new() -> Self {
+        Self([const { AtomicU64::new(u64::MAX) }; WORD_COUNT])
+    }
+
+    pub fn set_pages(&self, page_numbers: impl Iterator<Item = u32>) {
+        let mut words = [0; WORD_COUNT];
+        page_numbers.map(locate_bit).for_each(|(index, mask)| words[index] |= mask);
+        self.0.iter().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
     }
 
     pub fn may_contain(&self, page_number: u32) -> bool {
         let (index, mask) = locate_bit(page_number);
-        self.0[index] & mask != 0
+        self.0[index].load(Relaxed) & mask != 0
+    }
+
+    /// Returns the number of pages before `page_number`, if the pages are set and no two share a bit.
+    pub fn estimate_rank(&self, page_number: u32) -> usize {
+        let (index, mask) = locate_bit(page_number);
+        let earlier_words = self.0[..index].iter().map(|word| word.load(Relaxed));
+        let words = earlier_words.chain([self.0[index].load(Relaxed) & (mask - 1)]);
+        words.map(|word| word.count_ones() as usize).sum()
     }
 }
 
@@ -30,8 +46,10 @@ mod tests {
 
     #[test]
     fn it_is_exact_within_a_region_of_the_default_page_size() {
-        let page_numbers = [4097, 4160, 4161, 6000, 6144];
-        let filter = PageFilter::new(page_numbers.into_iter());
+        let (page_numbers, filter) = ([4097, 4160, 4161, 6000, 6144], PageFilter::new());
+        assert!((4097..=6144).all(|number| filter.may_contain(number)));
+        filter.set_pages(page_numbers.into_iter());
         assert!((4097..=6144).filter(|number| filter.may_contain(*number)).eq(page_numbers));
+        assert_eq!(page_numbers.map(|number| filter.estimate_rank(number)), [0, 1, 2, 3, 4]);
     }
 }

@@ -10,8 +10,7 @@ use flotilla_store::TrafficClass::Awaited;
 use futures::FutureExt;
 
 use crate::blocks::{BLOCK_BYTES, Block, get_block_count};
-use crate::layer::get_region_layers;
-use crate::page_filter::PageFilter;
+use crate::layer::list_page_layers;
 use crate::version::PageContent;
 use crate::{Layer, Page, PageError, PageStore, ReadHistory, Version};
 
@@ -38,8 +37,8 @@ impl PageStore {
             Some(PageContent::Diff(_)) => return None,
             None => {}
         }
-        let layers = get_region_layers(&version.layers, version.get_region(page_number));
-        let layer = layers.iter().find(|layer| layer.may_contain(page_number))?;
+        let region = version.get_region(page_number);
+        let layer = list_page_layers(&version.layers, region, page_number).next()?;
         self.get_layer_page(version, layer, page_number)
     }
 
@@ -87,23 +86,26 @@ impl PageStore {
     ) -> Result<Page, PageError> {
         // The diffs that apply to the image, newest first, and the layer of their result.
         let (mut diffs, mut result_position) = (Vec::new(), None);
-        let layers = get_region_layers(&version.layers, version.get_region(page_number));
-        for layer in layers.iter().filter(|layer| layer.may_contain(page_number)) {
+        let layers =
+            list_page_layers(&version.layers, version.get_region(page_number), page_number);
+        for layer in layers.clone() {
             let index = match (self.read_cached_index(layer), on_miss) {
                 (Some(index), _) => index,
                 (None, OnMiss::Fail) => return Err(PageError::NotCached),
                 (None, OnMiss::Fetch(_)) => {
                     self.refetch_small_database(&version.layers);
-                    drop(self.fetch_indexes(
-                        layers.iter().filter(|layer| layer.may_contain(page_number)),
-                    ));
+                    drop(self.fetch_indexes(layers.clone()));
                     // Boxed, so that the future of a cache hit is small.
                     Box::pin(self.fetch_index(layer)).await?
                 }
             };
-            let page_numbers = index.0.iter().map(|entry| entry.page_number);
-            layer.page_filter.get_or_init(|| PageFilter::new(page_numbers));
-            let Some(entry) = index.find_page(page_number) else { continue };
+            let guess = index.0.get(layer.page_filter.estimate_rank(page_number)).copied();
+            let guess = guess.filter(|entry| entry.page_number == page_number);
+            let Some(entry) = guess.or_else(|| index.find_page(page_number)) else {
+                // The filter is not set if another `Layer` of this position has cached the index.
+                layer.page_filter.set_pages(index.0.iter().map(|entry| entry.page_number));
+                continue;
+            };
             let result_position = *result_position.get_or_insert(layer.get_position());
             let mut page = match self.get_layer_page(version, layer, page_number) {
                 Some(page) if diffs.is_empty() => return Ok(page),
@@ -134,7 +136,7 @@ impl PageStore {
             let decode = |bytes: Bytes| reference.decode_index(&bytes).map(Arc::new);
             let index =
                 self.read_from_cache(reference, 0..reference.index_length as usize, decode)?;
-            self.indexes.insert(layer.get_position(), index.clone());
+            self.cache_index(layer, &index);
             Some(index)
         })
     }
@@ -178,7 +180,7 @@ impl PageStore {
             decode(self.download_range(layer, range, Awaited).await?)
                 .map_err(|error| ObjectError::Unreadable(layer.pack.get_key().to_owned(), error))?
         };
-        self.indexes.insert(position, index.clone());
+        self.cache_index(layer, &index);
         Ok(index)
     }
 

@@ -167,7 +167,6 @@ impl Shard {
     pub(crate) fn log_ready_commits(&self, state: &mut ShardState, name: &DatabaseName) {
         let ShardState { contents, positions, .. } = state;
         let Some(database) = contents.databases.get_mut(name) else { return };
-        database.get_durable_version(self.context.log.get_durable_lsn());
         while let Some(commit) = database.unlogged.pop_front_if(|commit| !commit.is_uploading) {
             contents.sequence += 1;
             let lsn = self.append_entry(positions, contents.sequence, commit.payload);
