@@ -162,6 +162,12 @@ impl Snapshot for ShardSnapshot {
     }
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
+        self.find_page(page_number).inspect(|page| self.history.record_page(page_number, page))
+    }
+}
+
+impl ShardSnapshot {
+    fn find_page(&self, page_number: u32) -> Result<Page, VolumeError> {
         let pin = self.pin.as_ref().ok_or(VolumeError::Closed)?;
         let version = &pin.get_version().ok_or_else(|| {
             if !self.shard.is_serving() {

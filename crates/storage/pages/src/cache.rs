@@ -21,6 +21,7 @@ use crate::loader::MissHistory;
 use crate::pack_writer::SNAPSHOT_BUFFER_BYTES;
 use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
 use crate::recent_blocks::RecentBlocks;
+use crate::scan::MAX_WINDOW_SIZE;
 use crate::{CacheDevice, Layer, Page};
 
 /// The memory that a cache needs for an entry, apart from its value.
@@ -105,6 +106,10 @@ pub struct PageStore {
     pub(crate) refetched_bytes: AtomicU64,
     /// For the databases that have missed last.
     pub(crate) miss_histories: Cache<DatabaseId, Arc<Mutex<MissHistory>>>,
+    /// For each database with a scan, the interior page whose children it has missed last.
+    pub(crate) scan_parents: Cache<DatabaseId, u32>,
+    /// One for each leaf that is fetched ahead of a scan.
+    pub(crate) scan_permits: Semaphore,
 }
 
 impl PageStore {
@@ -142,6 +147,8 @@ impl PageStore {
                 .map(|count| Arc::new(Semaphore::new(count))),
             refetched_bytes: AtomicU64::new(0),
             miss_histories: create_cache(MISS_HISTORY_BYTES, ENTRY_OVERHEAD_BYTES, |_| 0),
+            scan_parents: create_cache(MISS_HISTORY_BYTES, ENTRY_OVERHEAD_BYTES, |_| 0),
+            scan_permits: Semaphore::new(MAX_WINDOW_SIZE),
         });
         page_store.restore_disk_index();
         page_store

@@ -21,6 +21,7 @@ mod prefetch;
 mod reader;
 mod recent_blocks;
 mod region;
+mod scan;
 mod slots;
 mod version;
 mod working_set;

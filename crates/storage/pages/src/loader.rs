@@ -75,7 +75,7 @@ impl PageStore {
     /// A database that fits in the cache is loaded whole. Of a larger one, only a window ahead of a sequential
     /// reader is, since its other blocks would be evicted unread.
     pub(crate) fn record_miss(self: &Arc<Self>, version: &Version, misses: TransactionMisses) {
-        let is_whole = version.get_size() <= self.get_max_prefetch_bytes();
+        let is_whole = self.is_loaded_whole(version);
         if !is_whole && misses.sequential_count < MIN_SEQUENTIAL_COUNT {
             return;
         }
@@ -126,6 +126,10 @@ impl PageStore {
             let class = if has_scan { TrafficClass::Awaited } else { TrafficClass::Deferrable };
             self.prefetch_blocks(blocks, class).await;
         }
+    }
+
+    pub(crate) fn is_loaded_whole(&self, version: &Version) -> bool {
+        version.get_size() <= self.get_max_prefetch_bytes()
     }
 
     fn get_window_bytes(&self) -> u64 {

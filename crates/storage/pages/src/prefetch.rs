@@ -17,6 +17,7 @@ use crate::cache::PackPosition;
 use crate::fetches::{MAX_BLOCKS_PER_REQUEST, split_into_requests};
 use crate::layer::get_region_layers;
 use crate::loader::TransactionMisses;
+use crate::scan::ScanHistory;
 use crate::{Layer, Layers, PageStore, Version, VersionSummary};
 
 /// A database whose layers are within this size is fetched whole, in one round trip.
@@ -44,7 +45,10 @@ pub struct LoadGuard {
 
 /// The cache misses of one transaction. Unlike those of a database, they tell a scan from many point queries.
 #[derive(Default)]
-pub struct ReadHistory(Mutex<Misses>);
+pub struct ReadHistory {
+    misses: Mutex<Misses>,
+    pub(crate) scan: ScanHistory,
+}
 
 #[derive(Default)]
 struct Misses {
@@ -143,7 +147,7 @@ impl PageStore {
         block: Block,
         history: &ReadHistory,
     ) {
-        let (layer, mut misses) = (&block.layer, history.0.lock());
+        let (layer, mut misses) = (&block.layer, history.misses.lock());
         let indexes = misses.record_miss(layer.get_position(), block.index);
         if indexes.len() > 1 {
             let indexes = indexes.take_while(|index| *index < get_block_count(&layer.reference));

@@ -47,13 +47,14 @@ impl PageStore {
         (position == layer.get_position()).then_some(page)
     }
 
-    /// It may read the disk, so call it from a blocking job or from `Pool::Background`.
+    /// For a page that is not cached. It may read the disk, so call it from a blocking job or from `Pool::Background`.
     pub async fn read_page(
         self: &Arc<Self>,
         version: &Version,
         page_number: u32,
         history: &ReadHistory,
     ) -> Result<Page, PageError> {
+        self.read_ahead_in_btree(version, page_number, &history.scan);
         self.find_page(version, page_number, OnMiss::Fetch(history)).await
     }
 

@@ -212,6 +212,38 @@ pub async fn run_small_database_ahead_of_merges() -> Result<(), Failure> {
     .await
 }
 
+/// Each row has a leaf and an overflow page. A round trip for each of the 20,000 pages would take over a minute.
+pub async fn run_scan_of_scattered_pages() -> Result<(), Failure> {
+    const ROW_COUNT: usize = 10_000;
+    const MAX_DURATION: Duration = Duration::from_secs(12);
+    let (cluster, name) = start_single_node().await?;
+    execute_sql(&cluster, &name, "CREATE TABLE scattered (id INTEGER PRIMARY KEY, body)").await?;
+    for start in (0..ROW_COUNT).step_by(1000) {
+        let sql = format!(
+            "INSERT INTO scattered SELECT value * 7919 % {ROW_COUNT}, randomblob(7000)
+                 FROM generate_series({start}, {start} + 999)"
+        );
+        execute_sql(&cluster, &name, &sql).await?;
+    }
+    sleep(Duration::from_secs(20)).await;
+    for order in ["ASC", "DESC"] {
+        cluster.machines[0].kill();
+        cluster.start_machines(1).await?;
+        execute_sql(&cluster, &name, "SELECT 1").await?;
+        let sql = format!(
+            "SELECT sum(length(substr(body, -1)))
+                 FROM (SELECT body FROM scattered ORDER BY id {order} LIMIT {ROW_COUNT})"
+        );
+        let (rows, duration) = measure_duration(execute_sql(&cluster, &name, &sql)).await;
+        require_duration("the scan", duration, MAX_DURATION)?;
+        let rows = Value::from(rows?).to_string();
+        require(rows.contains(&format!("\"{ROW_COUNT}\"")), || {
+            format!("the scan returned {rows}")
+        })?;
+    }
+    Ok(())
+}
+
 /// A drain stops a shard whose manifest is stored but has no response, while a merge waits for its publication.
 pub async fn run_stop_during_manifest_write() -> Result<(), Failure> {
     let (cluster, name) = start_single_node().await?;

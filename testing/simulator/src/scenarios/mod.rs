@@ -224,6 +224,8 @@ pub enum Scenario {
     WritesAheadOfMerges,
     /// The writes of a small database wait for a merge that is too small for a manifest of its own.
     SmallDatabaseAheadOfMerges,
+    /// Scans of an uncached table whose leaves and overflow pages are in random order.
+    ScanOfScatteredPages,
     /// A shard stops while its manifest has no response, and a compaction waits to publish.
     StopDuringManifestWrite,
     /// Mostly idle databases are written, deleted, created and listed beside the random faults.
@@ -595,6 +597,7 @@ impl Scenario {
             Self::AgedLoad => limited_links::run_aged_load().await,
             Self::QueueOfColdUpdates => limited_links::run_queue_of_cold_updates().await,
             Self::WritesAheadOfMerges => compaction::run_writes_ahead_of_merges().await,
+            Self::ScanOfScatteredPages => compaction::run_scan_of_scattered_pages().await,
             Self::SmallDatabaseAheadOfMerges => {
                 compaction::run_small_database_ahead_of_merges().await
             }

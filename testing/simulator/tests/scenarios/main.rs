@@ -933,6 +933,11 @@ fn databases_serve_again_after_rare_zone_faults() {
 }
 
 #[test]
+fn scan_of_scattered_pages_reads_ahead() {
+    assert_seeds_pass(Scenario::ScanOfScatteredPages, 1);
+}
+
+#[test]
 fn merge_that_writes_wait_for_is_published_at_once() {
     assert_seeds_pass(Scenario::SmallDatabaseAheadOfMerges, 4);
 }

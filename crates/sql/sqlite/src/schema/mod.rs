@@ -1,14 +1,12 @@
 //! Identifies a database's schema by its content, so that databases with equal schemas can share connections
 //! (journal/schema-sharing.md). It reads `sqlite_schema` from the pages, without parsing any SQL.
 
+use flotilla_btree::{BtreePage, HEADER_BYTES, Payload, read_u32, read_varint};
 use sha2::{Digest, Sha256};
 
 use crate::{Page, Snapshot, VolumeError};
 
-const HEADER_BYTES: usize = 100;
 const SCHEMA_COOKIE_OFFSET: usize = 40;
-const INTERIOR_PAGE: u8 = 5;
-const LEAF_PAGE: u8 = 13;
 /// A larger `sqlite_schema` is not shared. This also ends a cycle in damaged pages.
 const MAX_SCHEMA_BYTES: usize = 32 << 20;
 const PAGES_PER_YIELD: usize = 64;
@@ -101,32 +99,20 @@ impl Scan<'_> {
         self.hasher.update(&header[16..24]);
         self.hasher.update(&header[44..48]);
         self.hasher.update([u8::from(read_u32(header, 52)? != 0)]);
-        let usable_bytes =
-            first_page.len().checked_sub(header[20].into()).filter(|size| *size >= 480)?;
+        let usable_bytes = first_page.len().checked_sub(header[20].into())?;
 
         let mut page_numbers = vec![1];
         let mut record = Vec::new();
         while let Some(page_number) = page_numbers.pop() {
             let page = self.read_page(page_number)?;
-            let start = if page_number == 1 { HEADER_BYTES } else { 0 };
-            let cell_count = read_u16(&page, start + 3)?;
-            let get_cell = |pointers_offset: usize, index: usize| {
-                page.get(read_u16(&page, start + pointers_offset + 2 * index)?..)
-            };
-            match page[start] {
-                INTERIOR_PAGE => {
-                    page_numbers.push(read_u32(&page, start + 8)?);
-                    for index in (0..cell_count).rev() {
-                        page_numbers.push(read_u32(get_cell(12, index)?, 0)?);
-                    }
-                }
-                LEAF_PAGE => {
-                    for index in 0..cell_count {
-                        self.read_record(get_cell(8, index)?, usable_bytes, &mut record)?;
-                        self.add_row(&record)?;
-                    }
-                }
-                _ => return None,
+            let page = BtreePage::parse(page_number, page.get(..usable_bytes)?)
+                .filter(BtreePage::is_table)?;
+            if !page.is_leaf() {
+                page_numbers.extend(page.list_children()?.into_iter().rev());
+            }
+            for payload in page.list_payloads() {
+                self.read_record(payload?, usable_bytes, &mut record)?;
+                self.add_row(&record)?;
             }
         }
         let mut sorted_roots: Vec<_> = self.root_pages.iter().filter(|&&root| root != 0).collect();
@@ -138,26 +124,16 @@ impl Scan<'_> {
         is_valid.then_some(())
     }
 
-    /// Replaces the content of `record` with the payload of `cell`, which may continue on overflow pages.
+    /// Replaces the content of `record` with the whole payload.
     fn read_record(
         &mut self,
-        mut cell: &[u8],
+        Payload { size, local_bytes, overflow_page }: Payload,
         usable_bytes: usize,
         record: &mut Vec<u8>,
     ) -> Option<()> {
-        let size = read_varint(&mut cell)?;
-        let _rowid = read_varint(&mut cell)?;
-        let max_local_size = usable_bytes - 35;
-        let min_local_size = (usable_bytes - 12) * 32 / 255 - 23;
-        let local_size = match size <= max_local_size {
-            true => size,
-            false => Some(min_local_size + (size - min_local_size) % (usable_bytes - 4))
-                .filter(|&local_size| local_size <= max_local_size)
-                .unwrap_or(min_local_size),
-        };
         record.clear();
-        record.extend_from_slice(cell.get(..local_size)?);
-        let mut next_page_number = read_u32(cell, local_size);
+        record.extend_from_slice(local_bytes);
+        let mut next_page_number = overflow_page;
         while record.len() < size {
             let page = self.read_page(next_page_number?)?;
             record.extend_from_slice(page.get(4..usable_bytes)?);
@@ -211,21 +187,6 @@ impl Scan<'_> {
             self.snapshot.read_page(page_number).map_err(|error| self.error = Some(error)).ok()?;
         (self.read_page_count * page.len() <= MAX_SCHEMA_BYTES).then_some(page)
     }
-}
-
-fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
-    Some(u16::from_be_bytes(*bytes.get(offset..)?.first_chunk()?).into())
-}
-
-fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
-    Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
-}
-
-/// Consumes one of SQLite's variable-length integers. Returns `None` for one of nine bytes.
-fn read_varint(bytes: &mut &[u8]) -> Option<usize> {
-    let length = 1 + bytes.iter().take(8).position(|byte| byte & 0x80 == 0)?;
-    let digits = bytes.split_off(..length)?;
-    Some(digits.iter().fold(0, |number, byte| number << 7 | usize::from(byte & 0x7f)))
 }
 
 #[cfg(test)]
