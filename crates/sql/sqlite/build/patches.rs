@@ -491,6 +491,13 @@ pub const PATCHES: &[Patch] = &[
         "if( pDest->iPKey!=pSrc->iPKey ){",
         "if( FLOTILLA_HAS_RANDOM_ROWID(pDest) && !(db->mDbFlags & DBFLAG_Vacuum) ) return 0; $0",
     ),
+    // A further flag, which no pragma shows or clears, zeroes the free space of changed pages as `secure_delete = FAST`
+    // does. Old rows were a fifth of the bytes in layers (journal/storage-cpu.md).
+    patch_unique("#define BTS_FAST_SECURE      0x000c", "#define BTS_FAST_SECURE 0x010c"),
+    patch_unique("if( sqlite3PagerIsreadonly(pBt->pPager) ) pBt->btsFlags |= BTS_READ_ONLY;", "$0 pBt->btsFlags |= 0x0100;"),
+    patch_unique("assert( BTS_FAST_SECURE==(BTS_OVERWRITE|BTS_SECURE_DELETE) );", ""),
+    patch_unique("&= ~BTS_FAST_SECURE;", "&= ~0x000c;"),
+    patch_unique("& BTS_FAST_SECURE)/BTS_SECURE_DELETE;", "& 0x000c)/BTS_SECURE_DELETE;"),
     // The count of rows read.
     patch("\nnext_tail:", "pC->nullRow = 0;", "$0 FLOTILLA_COUNT_ROW(pC, 1);"),
     patch("\nseek_not_found:", "if( res ){", "FLOTILLA_COUNT_ROW(p->apCsr[pOp->p1], !res); $0"),
