@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use flotilla_budget::{Account, Charge, Kind, WriteBudget};
 use flotilla_format::{
-    Change, DatabaseMetadata, DatabaseName, DeletionEvent, FormatError, Manifest, Record, Sequence,
+    Change, DatabaseMetadata, DatabaseName, DeletionEvent, FormatError, Manifest, Receipt, Record,
+    Sequence,
 };
 use flotilla_pages::{PackSet, Version};
 
@@ -81,7 +82,7 @@ impl ShardContents {
             }
             _ => 0,
         };
-        page_bytes + get_receipt_bytes(record)
+        page_bytes + get_receipt_bytes(&record.receipt)
     }
 
     /// Applies the next record. A replayed one takes its charges from `reservation`. The owner's own commits
@@ -99,7 +100,7 @@ impl ShardContents {
                 "record {sequence} for database {name}: {cause}"
             )));
         }
-        let receipt_bytes = get_receipt_bytes(&record);
+        let receipt_bytes = get_receipt_bytes(&record.receipt);
         let backlog_bytes = record_bytes as u64 + receipt_bytes;
         let Record { name, database_id, unix_time_ms, change, receipt } = record;
         self.sequence += 1;
@@ -193,6 +194,6 @@ impl ShardContents {
     }
 }
 
-fn get_receipt_bytes(record: &Record) -> u64 {
-    record.receipt.as_ref().map_or(0, |receipt| receipt.response.len() as u64)
+pub(crate) fn get_receipt_bytes(receipt: &Option<Receipt>) -> u64 {
+    receipt.as_ref().map_or(0, |receipt| receipt.response.len() as u64)
 }
