@@ -103,6 +103,9 @@ pub struct Scans {
     concurrency: u32,
     #[arg(long, value_name = "SIZE", default_value = "100MB")]
     scan_size: ByteSize,
+    /// Restart the nodes with empty caches first
+    #[arg(long)]
+    pub cold: bool,
 }
 
 impl Scans {

@@ -221,7 +221,8 @@ impl Scenario {
             archive::wait_until_archived(cluster).await?;
         }
         let needs_empty_caches =
-            matches!(self, Self::ColdQuery(_) | Self::ColdBurst(_) | Self::LongTail(_));
+            matches!(self, Self::ColdQuery(_) | Self::ColdBurst(_) | Self::LongTail(_))
+                || matches!(self, Self::Scans(scenario) if scenario.cold);
         let restarted_cluster = environment.get_local_cluster().filter(|_| needs_empty_caches);
         if let Some(idle_time) =
             options.run.idle_time.or(restarted_cluster.map(|_| self.get_idle_time()))
