@@ -137,13 +137,18 @@ impl Version {
     }
 
     /// Applies the next transaction, whose `pages` include all new pages. Each takes its part of `charge`.
-    pub fn apply_pages(&mut self, page_count: u32, pages: &[(u32, Page)], charge: &mut Charge) {
+    pub fn apply_pages(
+        &mut self,
+        page_count: u32,
+        pages: BTreeMap<u32, Page>,
+        charge: &mut Charge,
+    ) {
         let mut update = self.begin_transaction(page_count);
         for (page_number, page) in pages {
             let charge = charge.split_off(Kind::Pages, page.len() as u64 + PAGE_OVERHEAD_BYTES);
             update.insert_page(
-                *page_number,
-                ChangedPage { content: PageContent::Image(page.clone()), _charge: charge },
+                page_number,
+                ChangedPage { content: PageContent::Image(page), _charge: charge },
             );
         }
     }

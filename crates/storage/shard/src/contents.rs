@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use flotilla_budget::{Account, Charge, Kind, WriteBudget};
 use flotilla_format::{
-    Change, DatabaseMetadata, DatabaseName, DeletionEvent, FormatError, Manifest, Receipt, Record,
-    Sequence,
+    Change, DatabaseMetadata, DatabaseName, DeletionEvent, FormatError, Manifest, Record, Sequence,
 };
 use flotilla_pages::{PackSet, Version};
 
@@ -82,7 +81,7 @@ impl ShardContents {
             }
             _ => 0,
         };
-        page_bytes + get_receipt_bytes(&record.receipt)
+        page_bytes + get_receipt_bytes(record)
     }
 
     /// Applies the next record. A replayed one takes its charges from `reservation`. The owner's own commits
@@ -100,7 +99,7 @@ impl ShardContents {
                 "record {sequence} for database {name}: {cause}"
             )));
         }
-        let receipt_bytes = get_receipt_bytes(&record.receipt);
+        let receipt_bytes = get_receipt_bytes(&record);
         let backlog_bytes = record_bytes as u64 + receipt_bytes;
         let Record { name, database_id, unix_time_ms, change, receipt } = record;
         self.sequence += 1;
@@ -194,6 +193,6 @@ impl ShardContents {
     }
 }
 
-pub(crate) fn get_receipt_bytes(receipt: &Option<Receipt>) -> u64 {
-    receipt.as_ref().map_or(0, |receipt| receipt.response.len() as u64)
+fn get_receipt_bytes(record: &Record) -> u64 {
+    record.receipt.as_ref().map_or(0, |receipt| receipt.response.len() as u64)
 }

@@ -17,22 +17,17 @@ pub struct DatabaseView<V = VersionSummary> {
     pub version: V,
 }
 
-/// A commit that has no position in the log yet, because its record or an earlier one is not ready.
+/// A commit that has no position in the log yet, because its blob or an earlier one is uploading.
 pub(crate) struct UnloggedCommit {
     pub version: Arc<Version>,
-    /// `None` while it is being encoded.
-    pub record: Option<EncodedRecord>,
-    pub receipt: Option<Receipt>,
-    pub unix_time_ms: u64,
-    pub lsn_sender: oneshot::Sender<Lsn>,
-}
-
-pub(crate) struct EncodedRecord {
     pub payload: Payload,
     pub is_uploading: bool,
-    pub size: u64,
+    pub receipt: Option<Receipt>,
+    pub unix_time_ms: u64,
+    pub record_bytes: u64,
     /// For the record and the receipt.
     pub charge: Charge,
+    pub lsn_sender: oneshot::Sender<Lsn>,
 }
 
 /// The versions of a database are, from oldest to newest: `durable`, `logged`, `unlogged`.
@@ -116,15 +111,6 @@ impl Database {
 
     pub fn add_logged_version(&mut self, lsn: Lsn, version: Arc<Version>) {
         self.logged.push_back((lsn, version));
-    }
-
-    pub fn count_commits_in_flight(&self) -> usize {
-        self.logged.len() + self.unlogged.len()
-    }
-
-    pub fn find_unlogged_commit(&mut self, transaction_id: u64) -> Option<&mut UnloggedCommit> {
-        let index = transaction_id.checked_sub(self.unlogged.front()?.version.transaction_id)?;
-        self.unlogged.get_mut(index as usize)
     }
 
     /// Returns an LSN whose durability implies that of `transaction_id`, or `None` if that

@@ -16,7 +16,7 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::database::{EncodedRecord, UnloggedCommit};
+use crate::database::UnloggedCommit;
 use crate::{Commit, CommitTicket, DatabaseView, Shard, ShardError};
 
 /// The packs that all large commits of a node prepare at once. Each takes up to 24 MiB.
@@ -243,13 +243,15 @@ impl Shard {
             }
             assert!(database.unlogged.is_empty(), "{name} had two writers");
             database.stored = version.clone();
-            let record =
-                Some(EncodedRecord { payload, is_uploading: false, size: record_bytes, charge });
+            let (version, is_uploading) = (Arc::new(version), false);
             let commit = UnloggedCommit {
-                version: version.into(),
-                record,
+                version,
+                payload,
+                is_uploading,
                 receipt,
                 unix_time_ms,
+                record_bytes,
+                charge,
                 lsn_sender,
             };
             database.unlogged.push_back(commit);
