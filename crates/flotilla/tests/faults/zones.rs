@@ -261,8 +261,9 @@ async fn moved_shards_open_without_an_abandoned_log_bucket() -> Result<()> {
     }
     // The manifests of the moved shards name parts of batches, and no snapshot replaces them.
     fixture.add_fault(build_upload_fault(FaultEffect::Hang, KeyClass::Layers)).await?;
+    // After a kill, the end of the log would be unknown, and the repair would replace those manifests.
     cluster.get_node(1).terminate().await?;
-    cluster.kill_all_nodes();
+    cluster.get_node(0).terminate().await?;
     cluster.get_log_store(0).process.kill();
     cluster.get_store().clear_faults().await?;
     let repair = ["repair", "--yes", "--abandon-log-store", "s3://log-0/data"];
@@ -270,9 +271,10 @@ async fn moved_shards_open_without_an_abandoned_log_bucket() -> Result<()> {
     cluster.replace_log_store(0).await?;
     cluster.start_stopped_nodes(CacheState::Deleted).await?;
     cluster.wait_until_healthy().await?;
-    // The last commits may be lost with the bucket, but every shard must serve.
-    for name in names.iter().map(|name| format!("{name}-new")) {
-        client.create_database(&name).await?;
+    // Each drain has ended with a segment, so no commit is lost.
+    for name in &names {
+        let rows = client.execute_sql(name, &["SELECT a FROM t"]).await?;
+        ensure!(rows == [[1]], "{name} has {rows:?}");
     }
     fixture.require_bucket_command(&["verify"]).await.map(drop)
 }
