@@ -49,11 +49,13 @@ impl Engine {
         session: Session,
     ) -> Infallible {
         let miss = database.miss_signal.notified();
-        if database.page_wait_count.get_value() == 0 {
+        let has_miss = database.page_wait_count.get_value() > 0;
+        // It lasts until both the dry run and the wait of the job have ended. It precedes the wait for a miss, since
+        // later jobs could otherwise take all permits, and hold them until their turn.
+        let database_permit = Arc::new(database.dry_run_permits.clone().acquire_owned().await);
+        if !has_miss {
             miss.await;
         }
-        // It lasts until both the dry run and the wait of the job have ended.
-        let database_permit = Arc::new(database.dry_run_permits.clone().acquire_owned().await);
         let permits = (database_permit.clone(), self.dry_run_permits.clone().acquire_owned().await);
         // A `Database` of its own keeps its memory, its violations of limits, its transaction and its
         // statements from counting as those of the real one.
