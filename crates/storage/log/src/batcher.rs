@@ -35,6 +35,8 @@ const REPEAT_DIVISOR: usize = 2;
 const MAX_REPEATABLE_BYTES: usize = 256 << 10;
 /// The bounds of the overdue delay of an entry that exceeds `Batcher::repeatable_bytes`.
 const STALL_DELAY_RANGE: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(2);
+/// A connection on a full link sends about this much in the time that a small upload takes.
+const BYTES_PER_ROUND_TRIP: usize = 64 << 10;
 const MIN_OVERDUE_DELAY: Duration = Duration::from_millis(2);
 /// The number of batches over which `Batcher::delay` follows the load.
 const DELAY_AVERAGING_COUNT: u32 = 32;
@@ -44,6 +46,8 @@ struct PendingEntry {
     first_slot: Slot,
     /// When the first entry of its first batch was appended.
     append_time: Duration,
+    /// Of its latest batch.
+    batch_bytes: usize,
     send_count: u32,
     overdue_count: u32,
     /// When it was first sent, or last repeated as overdue.
@@ -131,14 +135,16 @@ impl Batcher {
 
     /// Returns the time after which an upload is considered stalled.
     pub fn get_overdue_delay(&self) -> Duration {
-        self.compute_overdue_delay(!self.has_queue())
+        self.compute_overdue_delay(!self.has_queue(), 0)
     }
 
-    fn compute_overdue_delay(&self, is_repeat_cheap: bool) -> Duration {
+    fn compute_overdue_delay(&self, is_repeat_cheap: bool, batch_bytes: usize) -> Duration {
+        let round_trip_count = (batch_bytes / BYTES_PER_ROUND_TRIP).max(1) as u32;
         let Latencies { p90, recent, .. } = self.latencies;
         match is_repeat_cheap {
             true => (p90 * 9 / 8).max(MIN_OVERDUE_DELAY),
-            false => (2 * recent.max(p90)).clamp(STALL_DELAY_RANGE.start, STALL_DELAY_RANGE.end),
+            false => (2 * round_trip_count * recent.max(p90))
+                .clamp(STALL_DELAY_RANGE.start, STALL_DELAY_RANGE.end),
         }
     }
 
@@ -149,7 +155,8 @@ impl Batcher {
             return pending.timer_start_time;
         }
         let is_repeatable = pending.entry.get_size() <= self.repeatable_bytes && !self.has_queue();
-        let delay = self.compute_overdue_delay(pending.has_failed || is_repeatable);
+        let delay =
+            self.compute_overdue_delay(pending.has_failed || is_repeatable, pending.batch_bytes);
         pending.timer_start_time + delay * (1 << pending.overdue_count.saturating_sub(1).min(3))
     }
 
@@ -283,12 +290,16 @@ impl Batcher {
                 entry,
                 first_slot: slot,
                 append_time: self.first_unsent_time,
+                batch_bytes: 0,
                 send_count: 1,
                 overdue_count: 0,
                 timer_start_time: now,
                 is_stored: false,
                 has_failed: false,
             });
+        }
+        for (lsn, _) in &entries {
+            self.sent[(*lsn - self.durable_lsn - 1) as usize].batch_bytes = size;
         }
         Batch { slot, entries }
     }

@@ -149,6 +149,22 @@ fn queue_on_the_link_causes_a_bounded_share_of_repeats() {
     assert!(sent_count <= 13_500 + MAX_REPEATABLE_BYTES / 10_000, "{sent_count} entries were sent");
 }
 
+#[test]
+fn large_batch_that_shares_a_full_link_is_not_repeated_before_it_can_have_ended() {
+    let find_repeat_time = |entry_count, recent_ms| {
+        let mut batcher = create_batcher(INTERVAL, 0);
+        (0..entry_count).for_each(|_| append_entry(&mut batcher, 64 << 10, 0));
+        take_batch(&mut batcher, 3).unwrap();
+        batcher.repeatable_bytes = 0;
+        batcher.set_latencies(Latencies { recent: Duration::from_millis(recent_ms), ..LATENCIES });
+        (3..).find(|now_ms| take_batch(&mut batcher, *now_ms).is_some()).unwrap() - 3
+    };
+    assert_eq!(
+        [(1, 100), (8, 8), (8, 100)].map(|(count, ms)| find_repeat_time(count, ms)),
+        [250, 250, 1600]
+    );
+}
+
 /// Returns the number of batches and the longest wait in the second half of 6 s of `gap_ms` gaps.
 fn measure_steady_load(gap_ms: u64) -> (u64, u64) {
     let mut batcher = create_batcher(4 * INTERVAL, 0);
