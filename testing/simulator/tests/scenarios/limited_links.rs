@@ -34,9 +34,7 @@ fn six_nodes_on_nearly_full_links_recover_in_time() {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-/// A known issue: the last move of the relief ends after the limit.
 #[test]
-#[should_panic(expected = "no recovery within 31.7s of the store outage")]
 fn six_nodes_on_nearly_full_links_recover_in_time_at_the_default_base_load() {
     let failures = list_failures(&[(FaultsWithDefaultBaseLoad, 30)]);
     assert!(failures.is_empty(), "{failures:#?}");

@@ -178,6 +178,13 @@ impl Placement {
         if receiver.is_saturated {
             return Vec::new();
         }
+        // Its count may be low because it has given relief, which further shards would undo.
+        if self.has_recent_saturation
+            && receiver.load >= (1.0 - LOAD_TOLERANCE) * self.get_fair_load()
+            && f64::from(receiver.shard_count) > DRIFT_TOLERANCE * self.fair_shard_count
+        {
+            return self.plan_relief(receiver).into_iter().collect();
+        }
         let mut missing_cost = -self.get_excess_cost(receiver);
         let has_deficit = missing_cost >= self.get_tolerance(receiver);
         let is_donor = |donor: &&Usage| {

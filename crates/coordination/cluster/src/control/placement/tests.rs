@@ -94,12 +94,14 @@ fn joining_member_gets_its_share_of_skewed_load_and_of_the_shards() {
         let loads = generate_skewed_loads(member_count as u64, seed);
         let mean_load = loads.iter().sum::<f64>() / member_count as f64;
         let mut model = Model::new(member_count, member_count - 1, loads);
+        let initial_usages = model.list_usages();
         let move_count = model.balance_shards();
         assert!(move_count < 1024 / member_count + 80, "{move_count} moves");
         for usage in model.list_usages() {
             let count_share = f64::from(usage.shard_count) * member_count as f64 / 1024.0;
-            let is_joining = usage.member.0 == member_count as u64 - 1;
-            let tolerance = if is_joining { 0.35 } else { DRIFT_TOLERANCE + 0.05 };
+            // Hashing alone can give a member that much, which must not move shards.
+            let is_unchanged = usage.load == initial_usages[usage.member.0 as usize].load;
+            let tolerance = if is_unchanged { DRIFT_TOLERANCE } else { 0.35 };
             assert!((usage.load / mean_load - 1.0).abs() < tolerance, "{usage:?}");
             assert!((0.6..1.4).contains(&count_share), "{usage:?}");
         }
@@ -166,6 +168,17 @@ fn saturated_member_gives_load_within_the_tolerance_until_it_is_no_busier() {
     };
     assert_eq!(select_loads(true, false), Some(vec![25.0, 5.0]));
     assert_eq!([select_loads(false, false), select_loads(true, true)], [None, None]);
+}
+
+#[test]
+fn member_that_has_given_relief_does_not_ask_for_shards_again() {
+    let mut model = Model::new(2, 1, [12.0; 35]);
+    model.0[1] = (35..50).map(|id| (ShardId(id), 24.0)).collect();
+    let count_requests = |has_recent_saturation| {
+        let placement = Placement { has_recent_saturation, ..model.create_placement() };
+        placement.plan_requests(&model.get_usage(1), |_| true, 0).len()
+    };
+    assert_eq!([false, true].map(count_requests), [1, 0]);
 }
 
 #[test]
