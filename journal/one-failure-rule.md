@@ -37,7 +37,8 @@ The store's client reports progress by method and directory, so no caller can hi
 | A paced upload was overdue after 3 s | The real-process test of H3 never saw a full write budget, since the shards left first | 9 s at first, and now 1.5 s. The tests of H3 keep the shards on the node by sparing its probes, or by holding those of all nodes |
 | Each overdue kind of upload was probed at once | On 270 KB/s three kinds filled the link, and the node was fenced | Other uploads are not probed while the log is |
 | Probes of the size of an overdue request, up to 8 MiB | After a shared stall, every waiting request was overdue, and a seed on full links sent 30 such probes | The end of an outage restarts their time. Up to 2 MiB, and one at a time |
-| A hang of large blobs fences the node | Its next incarnation passed the small probes of a join | It is drained until a large probe succeeds. A hang of large downloads still fences it again and again |
+| A hang of large blobs fences the node | Its next incarnation passed the small probes of a join | It is drained until a large probe succeeds |
+| A hang of large downloads fences the node | It was fenced 4-5 times a minute, for the same reason | The process keeps the size of each failed step, and its next incarnation probes with that. Large probes at every join would fill a slow link |
 | The strict health check failed after 4 rounds | With 60% of the PUTs reset, nodes failed it now and then | After an error it takes 3 s |
 
 ## Costs

@@ -20,10 +20,11 @@ const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 
 /// Counters of rare events are exported from zero. Prometheus sees no increase in a series that
 /// first appears with the value 1, so an alert would miss the first event.
-const RARE_EVENT_COUNTERS: [&str; 9] = [
+const RARE_EVENT_COUNTERS: [&str; 10] = [
     "flotilla_cache_disk_errors_total",
     "flotilla_claim_errors_total",
     "flotilla_dropped_log_lines_total",
+    "flotilla_false_suspicions_total",
     "flotilla_fenced_total",
     "flotilla_overloads_total",
     "flotilla_shard_preparation_errors_total",

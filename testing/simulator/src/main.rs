@@ -1,11 +1,14 @@
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Parser};
 use flotilla_runtime::mutation::Mutation;
-use flotilla_simulator::{Experiment, PhaseReport, Scenario, get_log_prefix, measure_scale};
+use flotilla_simulator::{
+    Experiment, PhaseReport, Scenario, TakeoverFault, TakeoverReport, get_log_prefix,
+    measure_scale, measure_takeovers,
+};
 use strum::VariantNames;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -54,6 +57,19 @@ enum Command {
         #[arg(long, default_value = "error")]
         log: String,
     },
+    /// Fails nodes in turn at the standard load on limited links, and prints each takeover's phases.
+    Takeover {
+        #[arg(long, value_enum, value_delimiter = ',', default_value = "kill")]
+        fault: Vec<TakeoverFault>,
+        /// The time from when a failed node has its shards back to the next fault.
+        #[arg(long, default_value_t = 3)]
+        interval_seconds: u64,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// A log filter.
+        #[arg(long, default_value = "off")]
+        log: String,
+    },
 }
 
 #[derive(Args)]
@@ -83,6 +99,13 @@ fn main() -> ExitCode {
             start_logging(&log);
             println!("{}", PhaseReport::HEADER);
             let result = measure_scale(seed, nodes as usize, shards, |phase| println!("{phase}"));
+            result.inspect_err(|failure| println!("failed: {failure}")).is_ok()
+        }
+        Command::Takeover { fault, interval_seconds, seed, log } => {
+            start_logging(&log);
+            println!("{}", TakeoverReport::HEADER);
+            let interval = Duration::from_secs(interval_seconds);
+            let result = measure_takeovers(seed, fault, interval, |report| println!("{report}"));
             result.inspect_err(|failure| println!("failed: {failure}")).is_ok()
         }
     };

@@ -15,12 +15,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::announcer::Announcer;
-use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION, PING_INTERVAL};
-use crate::health::HealthMonitor;
+use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION};
+use crate::health::{FailedSteps, HealthMonitor};
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
 use crate::sealer::Sealer;
-use crate::slowness::SlownessMonitor;
+use crate::slowness::{SlownessMonitor, measure_wake_delay};
 use crate::view::{Phase, Slowness, WATCHED_MEMBER_COUNT};
 use crate::watcher::{Watcher, Watches};
 use crate::{CallError, Directory, Member, MemberProfile, encode_reply};
@@ -31,6 +31,7 @@ pub struct ClusterServices {
     /// The mean load of the members below which no node is drained for being slow.
     pub min_shedding_load: u32,
     pub profile: MemberProfile,
+    pub failed_steps: FailedSteps,
     pub log: Arc<Log>,
     pub transport: Arc<dyn Transport>,
     /// On `Pool::Log`, for heartbeats and for watching other members.
@@ -85,8 +86,13 @@ impl Cluster {
             transport: transport.clone(),
         });
         let announcer = Announcer::start(messenger.clone());
-        let health_monitor =
-            HealthMonitor::start(store.clone(), log.clone(), messenger.clone(), announcer.clone());
+        let health_monitor = HealthMonitor::start(
+            store.clone(),
+            log.clone(),
+            messenger.clone(),
+            announcer.clone(),
+            services.failed_steps,
+        );
         let slowness_monitor =
             SlownessMonitor::new(health_monitor.clone(), services.min_shedding_load).into();
         let sealer =
@@ -120,13 +126,7 @@ impl Cluster {
         loop {
             watches = self.watcher.start_pings(watches);
             self.health_monitor.start_due_checks();
-            // A fixed interval could stay in phase with the period of a CPU quota.
-            let interval =
-                PING_INTERVAL * (75 + (self.runtime.generate_random_u64() % 50) as u32) / 100;
-            let start_time = self.runtime.get_monotonic_time();
-            self.runtime.sleep(interval).await;
-            let wake_delay = self.runtime.get_elapsed_time(start_time).saturating_sub(interval);
-            self.slowness_monitor.record_sample(wake_delay);
+            self.slowness_monitor.record_sample(measure_wake_delay(&self.runtime).await);
         }
     }
 
@@ -285,6 +285,8 @@ impl Cluster {
                 let needs_takeover = (self.watcher.record_incoming_ping()
                     || self.health_monitor.needs_takeover())
                     && (self.own.get_phase() != Phase::Joining || self.is_suspended());
+                let is_suspect = self.health_monitor.expects_takeover();
+                self.own.update_state(|state| state.is_suspect = is_suspect);
                 let state = *self.own.state.lock();
                 return encode_reply(&PingReply { needs_takeover, state }, Bytes::new());
             }

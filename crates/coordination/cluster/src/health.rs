@@ -40,6 +40,11 @@ struct Check {
     verdict_time: Option<Duration>,
 }
 
+/// The probe size of each step that a process has failed, until that step succeeds. It outlives the incarnation,
+/// whose successor would otherwise join after small probes.
+#[derive(Clone, Default)]
+pub struct FailedSteps(Arc<Mutex<BTreeMap<Step, u64>>>);
+
 pub(crate) struct HealthMonitor {
     pub store: Store,
     pub prober: Arc<Prober>,
@@ -51,6 +56,7 @@ pub(crate) struct HealthMonitor {
     messenger: Arc<Messenger>,
     /// `None` during the pause after a step's check.
     checks: Mutex<BTreeMap<Step, Option<Check>>>,
+    failed_steps: FailedSteps,
 }
 
 impl HealthMonitor {
@@ -59,6 +65,7 @@ impl HealthMonitor {
         log: Arc<Log>,
         messenger: Arc<Messenger>,
         announcer: Arc<Announcer>,
+        failed_steps: FailedSteps,
     ) -> Arc<Self> {
         let monitor = Arc::new(Self {
             prober: Prober::start(store.clone(), log.clone()),
@@ -70,6 +77,7 @@ impl HealthMonitor {
             log,
             messenger,
             announcer,
+            failed_steps,
         });
         monitor.runtime.spawn(Pool::Log, monitor.clone().read_own_record());
         monitor
@@ -92,6 +100,13 @@ impl HealthMonitor {
             impaired_time
                 .zip(step.get_hand_over_timeout(check.size))
                 .is_some_and(|(time, timeout)| time >= timeout)
+        })
+    }
+
+    /// Returns whether `needs_takeover` is likely to become true.
+    pub fn expects_takeover(&self) -> bool {
+        self.has_check(|step, check| {
+            check.peer_tally.is_suspicious() && step.get_hand_over_timeout(check.size).is_some()
         })
     }
 
@@ -206,6 +221,7 @@ impl HealthMonitor {
 
     fn start_check(self: &Arc<Self>, step: Step, size: u64) {
         let monitor = self.clone();
+        let size = self.failed_steps.0.lock().get(&step).copied().unwrap_or(size);
         self.checks.lock().entry(step).or_insert_with(|| {
             self.runtime.spawn(Pool::Log, monitor.run_checks(step, size));
             Some(self.create_check(size))
@@ -234,6 +250,7 @@ impl HealthMonitor {
                     self.runtime.get_elapsed_time(time) < MAX_TIMEOUT - MIN_TIMEOUT
                 });
             self.wait_for_success(step, size, trusts_probes).await;
+            self.failed_steps.0.lock().remove(&step);
             let now = self.runtime.get_monotonic_time();
             let check =
                 self.checks.lock().insert(step, None).flatten().expect("this task runs the check");
@@ -315,6 +332,7 @@ impl HealthMonitor {
                     .for_each(|is_success| check.peer_tally.record_round(is_success));
                 if check.peer_tally.is_conclusive() && check.verdict_time.is_none() {
                     check.verdict_time = Some(self.runtime.get_monotonic_time());
+                    self.failed_steps.0.lock().insert(step, size);
                     tracing::error!(
                         ?step,
                         size,

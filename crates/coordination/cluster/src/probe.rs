@@ -51,7 +51,7 @@ impl Step {
     /// needs durable commits, and ends no request that waits for a download. No request waits for a checkpoint.
     pub fn get_hand_over_timeout(self, size: u64) -> Option<Duration> {
         match self {
-            // The next incarnation would pass its small probes, and take shards again.
+            // Only large commits wait, and a hand-over needs none.
             Self::Put(Objects::Blobs) if size > MIN_PROBE_BYTES => None,
             Self::Put(Objects::Log | Objects::Blobs) => Some(Duration::ZERO),
             Self::Get(_) => Some(MIN_TIMEOUT),

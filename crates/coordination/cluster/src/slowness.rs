@@ -48,8 +48,69 @@ struct History {
     recovery_end: Duration,
     /// A bit for each of the latest samples in which this node was behind a peer.
     delayed_samples: u8,
+    /// The same for the samples in which the foreground pool was late.
+    late_samples: u8,
+    /// Until this time, the processor counts as starved, which no recovery explains.
+    starvation_end: Duration,
     /// Moving averages of the log's last LSN, over 10 and 40 samples.
     mean_lsns: [f64; 2],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    /// Whether this node's delay exceeds `STEADY_LIMIT`.
+    is_behind: bool,
+    /// Whether its writes wait for checkpoints, or all its peers stall too.
+    has_backlog: bool,
+    refused_share: f64,
+    last_lsn: u64,
+}
+
+impl History {
+    /// Returns whether a check is due.
+    fn record_sample(&mut self, sample: Sample, now: Duration) -> bool {
+        let [recent_rate, usual_rate] = [(0, 10.0), (1, 40.0)].map(|(index, sample_count)| {
+            let rate = (sample.last_lsn as f64 - self.mean_lsns[index]) / sample_count;
+            self.mean_lsns[index] += rate;
+            rate
+        });
+        self.delayed_samples = self.delayed_samples << 1 | u8::from(sample.is_behind);
+        let has_queue = self.delayed_samples.count_ones() > u8::BITS / 2;
+        // The last node to upload the backlog of a surge, of a shared stall or of throttling is not slow. Light
+        // throttling may never end, so it leaves time for a check between two recoveries.
+        let is_renewable = now >= self.recovery_end + RETURN_CHECK_INTERVAL;
+        if has_queue && recent_rate > SURGE_FACTOR * usual_rate + 1.0 {
+            // A surge that the link cannot carry soon makes writes wait.
+            self.recovery_end = self.recovery_end.max(now + RECOVERY_DURATION / 4);
+        }
+        if sample.has_backlog
+            || sample.refused_share > if is_renewable { 0.0 } else { LIGHT_REFUSED_SHARE }
+        {
+            self.recovery_end = now + RECOVERY_DURATION;
+        }
+        sample.is_behind && self.delayed_samples.count_ones() > 1
+    }
+
+    fn record_foreground_sample(&mut self, is_late: bool, now: Duration) {
+        self.late_samples = self.late_samples << 1 | u8::from(is_late);
+        if self.late_samples.count_zeros() <= u8::BITS / 4 {
+            self.starvation_end = now + MAX_TIMEOUT;
+        }
+    }
+
+    fn record_claim(&mut self, backlog_bytes: u64, now: Duration) {
+        let upload_time = Duration::from_secs_f64(backlog_bytes as f64 / MIN_SPARE_RATE);
+        self.recovery_end = (now.max(self.recovery_end) + upload_time).min(now + RECOVERY_DURATION);
+    }
+}
+
+/// Sleeps for about `PING_INTERVAL`, and returns how late the task has woken.
+pub(crate) async fn measure_wake_delay(runtime: &Runtime) -> Duration {
+    // A fixed interval could stay in phase with the period of a CPU quota.
+    let interval = PING_INTERVAL * (75 + (runtime.generate_random_u64() % 50) as u32) / 100;
+    let start_time = runtime.get_monotonic_time();
+    runtime.sleep(interval).await;
+    runtime.get_elapsed_time(start_time).saturating_sub(interval)
 }
 
 pub(crate) struct SlownessMonitor {
@@ -88,45 +149,30 @@ impl SlownessMonitor {
             (state.log_latency, state.wake_delay) = (log_latency, wake_delay);
             state.slowness.take_if(|_| must_return);
         });
-        let (now, mut history) = (self.runtime.get_monotonic_time(), self.history.lock());
-        let lsn = log.get_last_lsn().0 as f64;
-        let [recent_rate, usual_rate] = [(0, 10.0), (1, 40.0)].map(|(index, sample_count)| {
-            let rate = (lsn - history.mean_lsns[index]) / sample_count;
-            history.mean_lsns[index] += rate;
-            rate
-        });
-        let is_behind =
-            peers.iter().any(|peer| own.get_delay() > STEADY_LIMIT.factor * peer.get_delay());
-        history.delayed_samples = history.delayed_samples << 1 | u8::from(is_behind);
-        let has_queue = history.delayed_samples.count_ones() > u8::BITS / 2;
-        // The last node to upload the backlog of a surge, of a shared stall or of throttling is not slow. Light
-        // throttling may never end, so it leaves time for a check between two recoveries.
-        let is_renewable = now >= history.recovery_end + RETURN_CHECK_INTERVAL;
-        if has_queue && recent_rate > SURGE_FACTOR * usual_rate + 1.0 {
-            // A surge that the link cannot carry soon makes writes wait.
-            history.recovery_end = history.recovery_end.max(now + RECOVERY_DURATION / 4);
-        }
-        if self.health.store.is_backlog_awaited()
-            || peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT)
-            || log.get_refused_share() > if is_renewable { 0.0 } else { LIGHT_REFUSED_SHARE }
-        {
-            history.recovery_end = now + RECOVERY_DURATION;
-        }
-        if is_behind && history.delayed_samples.count_ones() > 1 {
+        let sample = Sample {
+            is_behind: peers
+                .iter()
+                .any(|peer| own.get_delay() > STEADY_LIMIT.factor * peer.get_delay()),
+            has_backlog: self.health.store.is_backlog_awaited()
+                || peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT),
+            refused_share: log.get_refused_share(),
+            last_lsn: log.get_last_lsn().0,
+        };
+        if self.history.lock().record_sample(sample, self.runtime.get_monotonic_time()) {
             self.suspicion_signal.notify_waiters();
         }
     }
 
     /// This node has claimed a shard, and must upload `backlog_bytes` of it in addition to its commits.
     pub fn record_claim(&self, backlog_bytes: u64) {
-        let (now, end_time) =
-            (self.runtime.get_monotonic_time(), &mut self.history.lock().recovery_end);
-        let upload_time = Duration::from_secs_f64(backlog_bytes as f64 / MIN_SPARE_RATE);
-        *end_time = (now.max(*end_time) + upload_time).min(now + RECOVERY_DURATION);
+        self.history.lock().record_claim(backlog_bytes, self.runtime.get_monotonic_time());
     }
 
     /// Returns the share of the latest samples in which this node's delay was slow, unless it has a transient cause.
     pub fn get_delayed_share(&self) -> f64 {
+        if self.is_starved() {
+            return 1.0;
+        }
         let delayed_count = self.history.lock().delayed_samples.count_ones();
         f64::from(delayed_count * u32::from(self.is_steady())) / f64::from(u8::BITS)
     }
@@ -135,6 +181,21 @@ impl SlownessMonitor {
         let view = self.directory.get_view();
         let peers = view.get_successors(self.directory.own.incarnation);
         peers.take(WATCHED_MEMBER_COUNT).filter(|peer| peer.is_accepting()).cloned().collect()
+    }
+
+    /// Returns whether requests wait longer for a core than a commit takes on a peer.
+    fn is_starved(&self) -> bool {
+        self.runtime.get_monotonic_time() < self.history.lock().starvation_end
+    }
+
+    async fn watch_foreground(self: Arc<Self>) {
+        loop {
+            let wake_delay = measure_wake_delay(&self.runtime).await;
+            let is_late = self.list_peers().iter().any(|peer| wake_delay > peer.get_delay());
+            self.history
+                .lock()
+                .record_foreground_sample(is_late, self.runtime.get_monotonic_time());
+        }
     }
 
     /// Imports, scans, moves and recoveries fill any link.
@@ -148,7 +209,8 @@ impl SlownessMonitor {
     /// Returns `None` if this node must not be drained. Throttling delays the nodes unequally, and an idle cluster
     /// gains nothing.
     fn get_limit(&self) -> Option<Limit> {
-        let limit = if self.is_steady() { STEADY_LIMIT } else { RECOVERY_LIMIT };
+        let limit =
+            if self.is_steady() || self.is_starved() { STEADY_LIMIT } else { RECOVERY_LIMIT };
         let view = self.directory.get_view();
         let total_load: u64 = view.get_members().map(|member| u64::from(member.get_load())).sum();
         let may_drain = total_load
@@ -163,6 +225,7 @@ impl SlownessMonitor {
     pub async fn start_checks(self: &Arc<Self>) {
         self.drain_if_slow().await;
         self.runtime.spawn(Pool::Log, self.clone().repeat_checks());
+        self.runtime.spawn(Pool::Foreground, self.clone().watch_foreground());
     }
 
     async fn repeat_checks(self: Arc<Self>) {
@@ -231,7 +294,11 @@ impl SlownessMonitor {
             pause =
                 MIN_ROUND_DURATION * (50 + (self.runtime.generate_random_u64() % 100) as u32) / 100;
         }
-        may_continue().then_some(if entry_lead > 0 { Slowness::Entry } else { Slowness::Store })
+        may_continue().then_some(if entry_lead > 0 || self.is_starved() {
+            Slowness::Entry
+        } else {
+            Slowness::Store
+        })
     }
 
     async fn run_round(&self, factor: u32, pause: Duration) -> Option<Slowness> {
@@ -310,5 +377,88 @@ impl SlownessMonitor {
         gauge!("flotilla_delay_seconds", "resource" => "store").set(state.log_latency);
         gauge!("flotilla_delay_seconds", "resource" => "processor").set(state.wake_delay);
         gauge!("flotilla_delay_seconds", "resource" => "network").set(state.round_trip);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records 200 s of samples, and returns the seconds in which the node was recovering.
+    fn list_recovery_seconds(mut create_sample: impl FnMut(u64) -> Sample) -> Vec<u64> {
+        let (mut history, mut seconds) = (History::default(), Vec::new());
+        for index in 0..2000 {
+            let now = Duration::from_secs(100) + PING_INTERVAL * index;
+            history.record_sample(create_sample(u64::from(index) / 10), now);
+            seconds.extend(
+                (index % 10 == 9 && now < history.recovery_end).then_some(u64::from(index) / 10),
+            );
+        }
+        seconds
+    }
+
+    #[test]
+    fn check_is_due_from_the_second_slow_sample_of_eight() {
+        let mut history = History::default();
+        let results = [1, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 1].map(|is_behind| {
+            let sample = Sample { is_behind: is_behind == 1, ..Sample::default() };
+            u8::from(history.record_sample(sample, Duration::ZERO))
+        });
+        assert_eq!(results, [0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1]);
+    }
+
+    #[test]
+    fn starvation_starts_with_six_late_samples_of_eight() {
+        let is_starved = |samples: [u8; 8]| {
+            let mut history = History::default();
+            samples
+                .iter()
+                .for_each(|bit| history.record_foreground_sample(*bit == 1, Duration::ZERO));
+            history.starvation_end > Duration::ZERO
+        };
+        assert_eq!(
+            [[1, 0, 1, 1, 0, 1, 0, 1], [1, 0, 1, 1, 0, 1, 1, 1]].map(is_starved),
+            [false, true]
+        );
+    }
+
+    #[test]
+    fn backlog_starts_a_recovery_of_a_minute() {
+        let seconds = list_recovery_seconds(|second| Sample {
+            has_backlog: second == 10,
+            ..Sample::default()
+        });
+        assert_eq!(seconds, Vec::from_iter(10..70));
+    }
+
+    #[test]
+    fn only_heavy_throttling_prevents_all_checks() {
+        let counts = [0.0, 0.1, 0.2].map(|refused_share| {
+            200 - list_recovery_seconds(|_| Sample { refused_share, ..Sample::default() }).len()
+        });
+        assert_eq!(counts, [200, 15, 0]);
+    }
+
+    #[test]
+    fn delay_starts_a_recovery_only_together_with_a_surge() {
+        let list_seconds = |rate_factor: u64, is_delayed: bool| {
+            let mut last_lsn = 0;
+            list_recovery_seconds(|second| {
+                last_lsn += 150 * if second >= 100 { rate_factor } else { 1 };
+                Sample { is_behind: is_delayed && second >= 100, last_lsn, ..Sample::default() }
+            })
+        };
+        assert_eq!([list_seconds(1, true), list_seconds(2, false)], [[0; 0]; 2]);
+        assert_eq!(list_seconds(2, true), Vec::from_iter(100..118));
+    }
+
+    #[test]
+    fn inherited_bytes_extend_a_recovery_up_to_its_limit() {
+        let (mut history, now) = (History::default(), Duration::from_secs(100));
+        let seconds = [0, 1_000_000, 2_000_000, 1 << 30].map(|backlog_bytes| {
+            history.record_claim(backlog_bytes, now);
+            (history.recovery_end - now).as_secs()
+        });
+        assert_eq!(seconds, [0, 2, 6, 60]);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
@@ -60,6 +60,8 @@ pub(crate) struct MemberState {
     pub load: u32,
     pub peak_load: u32,
     pub is_saturated: bool,
+    /// Its check of a step is likely to end in a takeover.
+    pub is_suspect: bool,
     pub slowness: Option<Slowness>,
     pub log_latency: Duration,
     /// How late its latest timer was.
@@ -95,6 +97,8 @@ pub struct Member {
     pub(crate) link: Mutex<Link>,
     /// False until it is known that this node's store is the member's, and not a copy of that.
     pub(crate) has_same_store: AtomicBool,
+    /// Whether this node watches the member, and is about to find that it has failed.
+    pub(crate) is_suspected: AtomicBool,
     pub(crate) refusal_warning: Once,
     pub(crate) sealed: CancellationToken,
 }
@@ -129,6 +133,10 @@ impl Member {
 
     pub(crate) fn get_load(&self) -> u32 {
         self.state.lock().load
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.is_suspected.load(Ordering::Relaxed)
     }
 
     pub fn is_slow(&self) -> bool {
@@ -360,6 +368,7 @@ impl View {
             contact_times: Mutex::default(),
             link: Mutex::default(),
             has_same_store: AtomicBool::new(false),
+            is_suspected: AtomicBool::new(false),
             refusal_warning: Once::new(),
             sealed: CancellationToken::new(),
         };

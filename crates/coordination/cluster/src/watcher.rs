@@ -139,6 +139,11 @@ impl Watcher {
     }
 
     fn start_due_check(self: &Arc<Self>, watch: &Arc<Watch>) {
+        let is_suspected = watch.member.state.lock().is_suspect
+            || watch.detector.lock().is_suspect(self.runtime.get_monotonic_time());
+        if watch.member.is_suspected.swap(is_suspected, Ordering::Relaxed) != is_suspected {
+            self.directory.signal_change();
+        }
         if self.get_state(watch) == PingResult::Healthy
             || watch.is_checking.swap(true, Ordering::Relaxed)
         {

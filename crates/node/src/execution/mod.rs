@@ -71,6 +71,9 @@ pub(crate) struct Executor {
     durability_times: Histogram,
 }
 
+/// The requests that have waited for a shard arrive within this time after its claim.
+const RESUMPTION_TIME: Duration = Duration::from_millis(50);
+
 /// The sender of a request that may be repeated.
 #[derive(Clone, Copy)]
 pub(crate) struct Origin {
@@ -149,6 +152,11 @@ impl Executor {
         origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
         shard.count_request();
+        if self.runtime.get_elapsed_time(shard.claim_time) < RESUMPTION_TIME {
+            // A larger record is a blob, which is paced by itself.
+            let size = request.body.len().min(64 << 10) as u64;
+            Box::pin(self.context.store.pace_resumed_request(size)).await;
+        }
         let abandonment = CancellationToken::new();
         let execution = Execution {
             executor: self.clone(),

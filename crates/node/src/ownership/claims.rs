@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_cluster::{Member, Route};
-use flotilla_format::ShardId;
+use flotilla_format::{IncarnationId, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::{ClaimOutcome, Grant, claim_shard};
 
@@ -34,15 +34,17 @@ impl Node {
     pub(crate) async fn watch_orphans(self: Arc<Self>) {
         self.runtime.run_with_timeout(COLD_START_TIMEOUT, self.wait_for_joining_members()).await;
         self.ownership.first_sweep_time.get_or_init(|| self.runtime.get_monotonic_time());
-        let (mut failed_members, mut late_orphans) = (BTreeSet::new(), BTreeSet::new());
+        let (mut failing_members, mut late_orphans) = (BTreeSet::new(), BTreeSet::new());
         loop {
             // Each new orphan signals a change.
             let signal = self.cluster.wait_for_change(CLAIM_DELAY_PER_RANK);
             self.claim_orphans(None);
             self.request_late_claims(&mut late_orphans);
-            let current_members = self.cluster.get_view().get_failed_members().clone();
-            current_members.difference(&failed_members).for_each(|id| self.prepare_orphans(*id));
-            failed_members = current_members;
+            let current_members = self.list_failing_members();
+            for (owner, _) in current_members.difference(&failing_members) {
+                self.runtime.spawn(Pool::Foreground, self.clone().prepare_orphans(*owner));
+            }
+            failing_members = current_members;
             let has_joined = self.cluster.own.is_accepting() || self.cluster.is_suspended();
             if has_joined && !self.ownership.has_known_all_owners() {
                 let view = self.cluster.get_view();
@@ -60,6 +62,14 @@ impl Node {
                 .sleep(MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_ORPHAN * orphan_count))
                 .await;
         }
+    }
+
+    /// Returns the members that are suspected or have failed, and whether each has failed.
+    fn list_failing_members(&self) -> BTreeSet<(IncarnationId, bool)> {
+        let view = self.cluster.get_view();
+        let suspects = view.get_members().filter(|member| member.is_suspected());
+        let failed_members = view.get_failed_members().iter().map(|id| (*id, true));
+        suspects.map(|member| (member.incarnation, false)).chain(failed_members).collect()
     }
 
     /// Nodes that have heard of several seals in different orders can each expect another to claim a shard.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::{IncarnationId, InheritedLog, ShardId};
-use flotilla_runtime::Pool;
+use flotilla_runtime::{CancellationToken, Pool};
 use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ use crate::Node;
 
 /// Longer than any pause between the steps of a move.
 const REPLICA_RETENTION: Duration = Duration::from_secs(15);
+/// Longer than the detection of any failure. The replicas of a member that stays suspected would hold the write budget.
+const SUSPICION_TIMEOUT: Duration = Duration::from_secs(4);
 /// Long, because a move that starts anew repeats its reads on a store that is already slow.
 pub(super) const PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// More moves at once would fill the link with their records, and delay the commits of this node.
@@ -57,7 +59,8 @@ impl Node {
             return None;
         }
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
-        let mut stored = shared.try_lock_owned().ok()?;
+        let mut stored =
+            self.runtime.run_with_timeout(PREPARATION_TIMEOUT, shared.lock_owned()).await?;
         if is_shedding && stored.is_none() && !self.cluster.has_fast_link().await {
             return None;
         }
@@ -84,20 +87,57 @@ impl Node {
         self.runtime.run_on(Pool::Background, preparation).await
     }
 
-    /// Starts to replay the shards that this node expects from `owner`, whose log is being sealed.
-    pub(super) fn prepare_orphans(&self, owner: IncarnationId) {
-        let mut successors = self.cluster.get_view().predict_successors(owner);
-        successors.retain(|_, successor| *successor == self.incarnation);
-        for id in successors.into_keys() {
-            let shared =
-                self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
-            let Ok(mut stored) = shared.try_lock_owned() else { continue };
-            let context = self.context.clone();
-            self.runtime.spawn(Pool::Background, async move {
-                // The claim reports any error.
-                *stored = prepare_orphan(&context, id, owner).await.ok().flatten();
-            });
+    /// Replays the shards that this node expects from `owner`, which is suspected or is being sealed. Their download
+    /// is the longest part of a takeover. If the suspicion proves wrong, the replicas are discarded.
+    pub(super) async fn prepare_orphans(self: Arc<Self>, owner: IncarnationId) {
+        let Some(member) = self.cluster.get_member(owner) else { return };
+        let mut shards = self.cluster.get_view().predict_successors(owner);
+        let cancellation = CancellationToken::new();
+        shards.retain(|id, successor| {
+            *successor == self.incarnation && self.start_orphan_replay(*id, owner, &cancellation)
+        });
+        let has_failed = || {
+            let view = self.cluster.get_view();
+            view.is_sealed(owner) || view.get_failed_members().contains(&owner)
+        };
+        let verdict = async {
+            while let change = self.cluster.wait_for_change(SUSPICION_TIMEOUT)
+                && member.is_suspected()
+                && !has_failed()
+            {
+                change.await;
+            }
+        };
+        self.runtime.run_with_timeout(SUSPICION_TIMEOUT, verdict).await;
+        if !has_failed() {
+            cancellation.cancel();
+            metrics::counter!("flotilla_false_suspicions_total").increment(1);
+            let replicas = &self.ownership.replicas.0;
+            let discarded: Vec<_> = shards.keys().map(|id| replicas.lock().remove(id)).collect();
+            // Freeing their pages takes time.
+            self.runtime.spawn(Pool::Background, async move { drop(discarded) });
         }
+    }
+
+    /// Returns false if the shard has a replica already.
+    fn start_orphan_replay(
+        &self,
+        id: ShardId,
+        owner: IncarnationId,
+        cancellation: &CancellationToken,
+    ) -> bool {
+        let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
+        let Some(mut stored) = shared.try_lock_owned().ok().filter(|stored| stored.is_none())
+        else {
+            return false;
+        };
+        let (context, cancellation) = (self.context.clone(), cancellation.clone());
+        self.runtime.spawn(Pool::Background, async move {
+            let replay = cancellation.run_until_cancelled(prepare_orphan(&context, id, owner));
+            // The claim reports any error.
+            *stored = replay.await.and_then(Result::ok).flatten();
+        });
+        true
     }
 
     pub(crate) fn remove_unused_replicas(&self) {

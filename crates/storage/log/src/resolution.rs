@@ -232,7 +232,10 @@ impl Resolver {
     /// Saves the requests to the other buckets. Returns `None` unless that bucket has an intact batch.
     async fn read_listed_batch(&self, key: &str, listed: ListedSlot) -> Option<SlotObject> {
         let member = &self.buckets.members[listed.member_index];
-        let read = member.store.get_sized(key, None, listed.size);
+        // No shard serves before the seal, so each slot is a flow of its own, and passes the queued replays.
+        let store =
+            member.store.with_fairness_key(self.buckets.get_runtime().generate_random_u64());
+        let read = store.get_sized(key, None, listed.size);
         let object = match self.buckets.members.len() {
             1 => read.await,
             _ => run_until(read, member.wait_until_silent()).await?,

@@ -15,8 +15,8 @@ use crate::recovery::{Recovery, recover_entries};
 use crate::resolution::{ClosedLog, close_log};
 use crate::segments::write_segments;
 
-/// Smaller than other segments, because a takeover waits for their upload.
-const LAST_SEGMENT_BYTES: usize = 1 << 20;
+/// Smaller than other segments, because a takeover waits for their upload. More uploads at once would delay the log.
+const LAST_SEGMENT_BYTES: usize = 2 << 20;
 /// The heartbeat matters only after outside damage, so a seal continues without it.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -56,8 +56,7 @@ pub async fn seal_log(
     target: IncarnationId,
     frozen: Versioned<NodeRecord>,
 ) -> Result<(), ObjectError> {
-    // All successors wait for the seal, so it does not queue behind this node's other transfers.
-    let (store, record) = (&store.with_fairness_key(target.0), frozen.value);
+    let record = frozen.value;
     if record.status == NodeStatus::Sealed {
         return Ok(());
     }

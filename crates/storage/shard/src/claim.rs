@@ -73,14 +73,14 @@ pub async fn prepare_shard(
     Ok(None)
 }
 
-/// Replays the segments that `owner` has published, while its log is being sealed. Call it on
-/// `Pool::Background`.
+/// Replays the segments that `owner` has published, while it is suspected or its log is being sealed. Call it
+/// on `Pool::Background`.
 pub async fn prepare_orphan(
     context: &ShardContext,
     id: ShardId,
     owner: IncarnationId,
 ) -> Result<Option<Replica>, PageError> {
-    let (reader, key) = (context.log_readers.open_reader(owner), format_manifest_key(id));
+    let (reader, key) = (context.orphan_log_readers.open_reader(owner), format_manifest_key(id));
     let find_last_sequence =
         async { reader.find_last_sequence(reader.read_record().await?, id).await };
     let (manifest, last_sequence) =
@@ -89,7 +89,7 @@ pub async fn prepare_orphan(
         return Ok(None);
     }
     let log = InheritedLog { incarnation: owner, last_sequence, parts: Vec::new() };
-    load_replica(context, &context.log_readers, id, manifest, None, Some(&log)).await
+    load_replica(context, &context.orphan_log_readers, id, manifest, None, Some(&log)).await
 }
 
 /// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. `min_epoch`

@@ -44,6 +44,8 @@ pub struct ShardContext {
     pub checkpoint_store: Store,
     /// Of `TrafficClass::Recovery`.
     pub(crate) log_readers: LogReaders,
+    /// The same for `prepare_orphan`, so that the last records of a prepared shard do not queue behind other shards.
+    pub(crate) orphan_log_readers: LogReaders,
     /// Of `TrafficClass::Move`.
     pub(crate) paced_log_readers: LogReaders,
     pub senders: SenderProgress,
@@ -82,6 +84,9 @@ impl ShardContext {
             page_store,
             checkpoint_store: store.with_class(TrafficClass::Checkpoint),
             log_readers: LogReaders::new(store.with_class(TrafficClass::Recovery)),
+            orphan_log_readers: LogReaders::new(
+                store.with_class(TrafficClass::Recovery).with_fairness_key(1),
+            ),
             paced_log_readers: LogReaders::new(store.with_class(TrafficClass::Move)),
             store,
             senders: SenderProgress::default(),

@@ -294,11 +294,16 @@ impl Store {
             true => Some(link.admit_download(self.class, self.fairness_key, size).await),
             false => None,
         };
-        self.run_hedged(Method::Get, key, size, |_| {
+        let download = self.run_hedged(Method::Get, key, size, |_| {
             let (backend, key, range) = (self.get_backend().clone(), key.to_owned(), range.clone());
             async move { get_if_present(&*backend, &key, range).await }
-        })
-        .await
+        });
+        if size > 0 && self.enter_takeover_window(self.class) {
+            let download =
+                self.run_in_takeover_window(self.class, self.fairness_key, size, download);
+            return Box::pin(download).await;
+        }
+        download.await
     }
 
     /// Delays a download of `TrafficClass::Move`, `Compaction` or `Deferrable`. It is a step of its own, so that a

@@ -212,6 +212,7 @@ impl Client {
             key: key.to_owned(),
             body,
             offset: 0,
+            download_bytes: 0,
             is_conditional: false,
         }
     }
@@ -392,8 +393,10 @@ impl StoreBackend for Client {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
+        let object = self.store.get_range(&format_bucket_key(self.bucket, key), range.clone());
         let request = StoreRequest {
             offset: range.as_ref().map_or(0, |range| range.start),
+            download_bytes: object.map_or(0, |object| object.bytes.len()),
             ..self.describe_request(Method::Get, key, Bytes::new())
         };
         let (store, key) = (self.store.clone(), format_bucket_key(self.bucket, key));

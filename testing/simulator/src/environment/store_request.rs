@@ -26,6 +26,8 @@ pub struct StoreRequest {
     /// The first byte that a GET requests.
     pub offset: u64,
     /// Whether a PUT has a precondition.
+    /// What a GET would return at the time when it is sent.
+    pub download_bytes: usize,
     pub is_conditional: bool,
 }
 

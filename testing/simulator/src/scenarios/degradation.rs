@@ -238,6 +238,27 @@ pub async fn run_very_slow_node_after_stall() -> Result<(), Failure> {
     .await
 }
 
+/// A node's processor is starved just after a stall of all nodes. A backlog would fill only its link.
+pub async fn run_starved_node_after_stall() -> Result<(), Failure> {
+    run_script(configure_cluster(5), async |cluster| {
+        let machine = &cluster.machines[0];
+        cluster.measure_p99(PERIOD).await?;
+        let stall = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
+        sleep(RECOVERY_TIME).await;
+        drop(stall);
+        sleep(RECOVERY_TIME).await;
+        let starvation = Degradation::Starvation.apply(cluster, 0);
+        select(pin!(cluster.measure_p99(PERIOD)), pin!(starvation)).await;
+        machine.get_process().inspect(|process| process.id.resume());
+        let (shard_count, is_ready) = (machine.get_shard_count(), machine.is_ready());
+        require(shard_count == 0 && !is_ready, || {
+            format!("the starved node has shard_count={shard_count} and is_ready={is_ready}")
+        })?;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
 /// With zones, the last uploads of a node's log before its drain were slow. It must get shards again once it is fast.
 pub async fn run_return_with_idle_log() -> Result<(), Failure> {
     run_script(configure_cluster(3).with_zones(), async |cluster| {

@@ -10,13 +10,15 @@ use flotilla_node::Operation;
 use futures::future::join_all;
 
 use super::script::{
-    measure_duration, require_duration, require_success, run_script, wait_for_match,
+    measure_duration, require_duration, require_success, run_script, wait_for_condition,
+    wait_for_match,
 };
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase, StoreRequest};
 use crate::executor::{random, sleep, start_task, wait_until};
 use crate::failure::{Failure, require};
+use crate::statistics::get_statistics;
 
 /// With the standard latency, a request takes 40-60 ms.
 const REGIONAL_DELAY: Range<Duration> = Duration::from_millis(35)..Duration::from_millis(50);
@@ -217,6 +219,40 @@ pub async fn run_hanging_large_requests() -> Result<(), Failure> {
         require(has_left != is_shared && (is_shared || shard_count == 0), || {
             format!("{prefix} hangs with is_shared={is_shared}: has_left={has_left}, and later shard_count={shard_count}")
         })
+    })
+    .await
+}
+
+/// One node's downloads hang from a size of 16 KiB on. Its next incarnation must take shards only once they work.
+pub async fn run_hanging_large_downloads() -> Result<(), Failure> {
+    // With fewer databases, all those of one node may compress to less than that size.
+    let mut config = ClusterConfig::new(3, 6, 36);
+    config.node.snapshot_period = Duration::from_secs(2);
+    config.node.has_standbys = false;
+    run_script(config, async |cluster| {
+        let writes = cluster.run_on_all_databases(Target::Any, OperationKind::LargeWrite);
+        require_success("a large write", writes.await)?;
+        sleep(Duration::from_secs(5)).await;
+        for machine in &cluster.machines {
+            machine.kill();
+            machine.disk.erase();
+        }
+        let index = random::generate_integer(0..cluster.machines.len());
+        let hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == index && request.download_bytes >= 16 << 10
+        });
+        let count_incarnations = || get_statistics().get_count("node.incarnation");
+        cluster.start_machines(cluster.machines.len()).await?;
+        let initial_count = count_incarnations();
+        measure_writes(cluster, Target::AnyExcept(index), Duration::from_secs(60)).await?;
+        let machine = &cluster.machines[index];
+        let (fence_count, shard_count) =
+            (count_incarnations() - initial_count, machine.get_shard_count());
+        hang.discard_messages();
+        require(fence_count == 1 && shard_count == 0, || {
+            format!("fence_count={fence_count} and shard_count={shard_count}, expected 1 and 0")
+        })?;
+        wait_for_condition("the return of a shard", || machine.get_shard_count() > 0).await
     })
     .await
 }

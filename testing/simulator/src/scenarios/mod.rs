@@ -37,6 +37,7 @@ use std::time::Duration;
 
 use flotilla_checker::OperationKind;
 
+pub use limited_links::takeover_times::{TakeoverFault, TakeoverReport, measure_takeovers};
 pub(crate) use script::require_success;
 
 use self::copied_objects::{AbandonedObject, Omission, Restart};
@@ -318,6 +319,8 @@ pub enum Scenario {
     HangingPacedUploads,
     /// Uploads of one kind hang from a size on.
     HangingLargeRequests,
+    /// A node that was fenced because its large downloads hang must not join again.
+    HangingLargeDownloads,
     /// One of two nodes pauses briefly, and then for good.
     PauseAfterShortPauses,
     /// PUTs take 150 ms, and heartbeats must stay at one a second.
@@ -422,6 +425,8 @@ pub enum Scenario {
     ReturnWithIdleLog,
     /// One node becomes very slow while all recover from a stall.
     VerySlowNodeAfterStall,
+    /// A node's processor is starved during the recovery from a stall.
+    StarvedNodeAfterStall,
     /// One node is slow while the store refuses 3% of all requests.
     SlowNodeDuringLightThrottling,
     /// The same after throttling.
@@ -659,6 +664,7 @@ impl Scenario {
             Self::FaultOfOneKind => failure_rule::run_fault_of_one_kind().await,
             Self::SharedFaultOfOneKind => failure_rule::run_shared_fault_of_one_kind().await,
             Self::HangingPacedUploads => failure_rule::run_hanging_paced_uploads().await,
+            Self::HangingLargeDownloads => failure_rule::run_hanging_large_downloads().await,
             Self::HangingLargeRequests => failure_rule::run_hanging_large_requests().await,
             Self::HangingRequestedSnapshot => failure_rule::run_hanging_requested_snapshot().await,
             Self::PauseAfterShortPauses => failure_rule::run_pause_after_short_pauses().await,
@@ -764,6 +770,7 @@ impl Scenario {
             Self::SlowNodeDuringLightThrottling => {
                 degradation::run_slow_node_during_light_throttling().await
             }
+            Self::StarvedNodeAfterStall => degradation::run_starved_node_after_stall().await,
             Self::VerySlowNodeAfterStall => degradation::run_very_slow_node_after_stall().await,
             Self::ReturnWithIdleLog => degradation::run_return_with_idle_log().await,
             Self::BacklogAfterStall => degradation::run_backlog_after_shared_fault(true).await,

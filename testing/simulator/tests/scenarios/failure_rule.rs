@@ -23,6 +23,11 @@ fn hang_of_large_requests_costs_only_a_single_node_its_shards() {
 }
 
 #[test]
+fn node_whose_large_downloads_hang_is_fenced_only_once() {
+    assert_seeds_pass(Scenario::HangingLargeDownloads, 6);
+}
+
+#[test]
 fn light_throttling_does_not_hide_a_slow_node() {
     assert_seeds_pass(Scenario::SlowNodeDuringLightThrottling, 2);
 }
@@ -30,6 +35,11 @@ fn light_throttling_does_not_hide_a_slow_node() {
 #[test]
 fn recovery_does_not_hide_a_very_slow_node() {
     assert_seeds_pass(Scenario::VerySlowNodeAfterStall, 2);
+}
+
+#[test]
+fn recovery_does_not_hide_a_starved_processor() {
+    assert_seeds_pass(Scenario::StarvedNodeAfterStall, 4);
 }
 
 #[test]

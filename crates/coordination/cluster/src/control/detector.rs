@@ -98,6 +98,12 @@ impl FailureDetector {
         }
     }
 
+    /// Returns whether half of the timeout has passed.
+    pub fn is_suspect(&self, now: Duration) -> bool {
+        let silent_time = 2 * self.get_time_since_reply(now);
+        silent_time >= MIN_TIMEOUT && silent_time >= self.get_timeout()
+    }
+
     /// Returns whether the member refuses connections, or its timeout ends by `time`.
     pub fn is_overdue(&self, time: Duration) -> bool {
         self.last_result.0 == PingResult::Refused

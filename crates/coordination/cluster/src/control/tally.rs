@@ -43,6 +43,11 @@ impl Tally {
         self.success_count >= ROUND_COUNT + self.failure_count.min(ROUND_COUNT)
     }
 
+    /// Returns whether a quarter of the evidence is there.
+    pub fn is_suspicious(&self) -> bool {
+        self.success_count >= ROUND_COUNT / 4 + self.failure_count.min(ROUND_COUNT)
+    }
+
     /// Returns whether this side seems to have the same fault.
     pub fn is_failing(&self) -> bool {
         self.failure_count > self.success_count + 1

@@ -2,13 +2,16 @@
 //! the log.
 
 mod pacer;
+mod takeover_window;
 mod transfer_queue;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_runtime::Runtime;
+use futures::future::{Either, select};
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use strum::{EnumCount, IntoEnumIterator};
@@ -16,6 +19,7 @@ use tokio::sync::watch;
 
 use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, PACED_DOWNLOADS, Pacer, compute_chunk_bytes};
 pub use self::pacer::{Backlog, CompactionDemand};
+use self::takeover_window::TakeoverWindow;
 use self::transfer_queue::{TransferPermit, TransferQueue};
 use crate::{Store, TrafficClass};
 
@@ -37,6 +41,8 @@ pub(crate) struct Link {
     pacer: Mutex<Pacer>,
     uploads: [ClassUploads; TrafficClass::COUNT],
     download_queue: TransferQueue,
+    takeover_queue: TransferQueue,
+    takeover_window: Mutex<TakeoverWindow>,
     /// Their holders start the next download of each of `PACED_DOWNLOADS`.
     download_locks: [tokio::sync::Mutex<()>; PACED_DOWNLOADS.len()],
 }
@@ -46,12 +52,76 @@ impl Store {
     pub fn record_compaction_demand(&self, demand: CompactionDemand) {
         self.shared.link.pacer.lock().compaction = demand;
     }
+
+    /// Delays a request that has waited for its shard, and will log about `size` bytes. All such requests resume at
+    /// once, so they share the pace of awaited uploads, ahead of the checkpoints.
+    pub async fn pace_resumed_request(&self, size: u64) {
+        let link = &self.shared.link;
+        let delay = link.pacer.lock().reserve_resumption(size, link.runtime.get_monotonic_time());
+        if !delay.is_zero() {
+            link.runtime.sleep(delay).await;
+        }
+    }
+
+    /// Returns whether a download of `class` must use `run_in_takeover_window`.
+    pub(crate) fn enter_takeover_window(&self, class: TrafficClass) -> bool {
+        let (link, now) = (&self.shared.link, self.shared.runtime.get_monotonic_time());
+        match class {
+            TrafficClass::Recovery => {
+                let log = self.get_log_latencies();
+                link.takeover_window.lock().record_replay(log, now);
+                true
+            }
+            TrafficClass::Awaited => link.takeover_window.lock().is_active(now),
+            _ => false,
+        }
+    }
+
+    /// Runs `download`, of `size` bytes, once the window has room. One that is late leaves the window, so that a hang
+    /// of some objects blocks no others.
+    pub(crate) async fn run_in_takeover_window<T>(
+        &self,
+        class: TrafficClass,
+        fairness_key: u64,
+        size: u64,
+        download: impl Future<Output = T>,
+    ) -> T {
+        let Link { runtime, takeover_queue: queue, takeover_window: window, .. } =
+            &*self.shared.link;
+        let log = self.get_log_latencies();
+        queue.set_limit(window.lock().get_limit(log));
+        let permit = queue.acquire_permit(class, fairness_key, size).await;
+        let log = self.get_log_latencies();
+        let timeout = window.lock().get_timeout(size, log);
+        match select(pin!(download), runtime.sleep(timeout)).await {
+            Either::Left((output, _)) if queue.get_waiting_count() > 0 => {
+                let (log, mut window) = (self.get_log_latencies(), window.lock());
+                window.record_full_download(size, log, runtime.get_monotonic_time());
+                queue.set_limit(window.get_limit(log));
+                output
+            }
+            Either::Left((output, _)) => output,
+            Either::Right(((), download)) => {
+                drop(permit);
+                download.await
+            }
+        }
+    }
 }
 
 impl Link {
     pub fn new(runtime: Runtime) -> Self {
         let (pacer, uploads, download_queue, download_locks) = Default::default();
-        let link = Self { runtime, pacer, uploads, download_queue, download_locks };
+        let (takeover_queue, takeover_window) = Default::default();
+        let link = Self {
+            runtime,
+            pacer,
+            uploads,
+            download_queue,
+            takeover_queue,
+            takeover_window,
+            download_locks,
+        };
         link.download_queue.set_limit(DOWNLOAD_WINDOW_BYTES);
         link
     }

@@ -28,7 +28,7 @@ pub(super) const BURST_RATE: f64 = 32e6;
 /// of the longer time at the paced rate, and above `LARGE_CHUNK_BYTES` only those of the shorter one.
 const CHUNK_TIMES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(4)];
 const LARGE_CHUNK_BYTES: u64 = 64 << 10;
-/// Other downloads delay a deferrable one by at most this time.
+/// Other downloads delay a deferrable one by at most this time, as resumed requests do each other.
 const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
 
 /// An exponentially weighted average in bytes per second.
@@ -134,13 +134,21 @@ impl Pacer {
         reserve_time(&mut self.upload_end_time, byte_count, rate, now)
     }
 
-    /// Counts a download of class `PACED_DOWNLOADS[index]`. Standbys need less than the demand.
+    /// Like `reserve_upload`, for the bytes of a request that has waited for its shard.
+    pub fn reserve_resumption(&mut self, byte_count: u64, now: Duration) -> Duration {
+        let delay = self.reserve_upload(byte_count, self.get_upload_rate(true, now), now);
+        self.upload_end_time = self.upload_end_time.min(now + MAX_DEBT_TIME);
+        delay
+    }
+
+    /// Counts a download of class `PACED_DOWNLOADS[index]`. Standbys need less than the demand, and catch up with
+    /// twice that, which is about what the link carries in the other direction.
     pub fn record_download(&mut self, index: usize, byte_count: u64, now: Duration) {
         let demand = self.demand.get_rate(now);
         let rate = match PACED_DOWNLOADS[index] {
             Compaction => MERGE_INPUT_FACTOR * (self.get_upload_rate(false, now) - demand),
             Move => demand.max(BURST_RATE),
-            _ => demand.max(BURST_RATE / 4.0),
+            _ => (2.0 * demand).max(BURST_RATE / 4.0),
         };
         let end_time = &mut self.download_end_times[index];
         reserve_time(end_time, byte_count, rate, now);

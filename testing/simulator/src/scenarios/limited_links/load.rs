@@ -80,6 +80,13 @@ pub struct Outcomes {
     pub slow_commit_count: u64,
 }
 
+pub struct CommitSample {
+    pub machine: usize,
+    pub database: usize,
+    pub start_time: Duration,
+    pub duration: Duration,
+}
+
 pub struct Load {
     pub config: LoadConfig,
     pub cluster: Rc<Cluster>,
@@ -87,7 +94,9 @@ pub struct Load {
     /// Multiplies the rates of commits and imports. 0 ends the load.
     pub rate_factor: Cell<u32>,
     pub start_time: Duration,
-    dataset: Dataset,
+    /// While it is `Some`, it gets each commit of one row that ends.
+    pub samples: RefCell<Option<Vec<CommitSample>>>,
+    pub dataset: Dataset,
 }
 
 /// Runs `script` beside the load, and then checks the load's databases.
@@ -113,6 +122,7 @@ pub async fn run_under_load(
             outcomes: RefCell::default(),
             rate_factor: Cell::new(1),
             start_time: get_time(),
+            samples: RefCell::default(),
             dataset,
         });
         let run_script_and_stop = async {
@@ -181,6 +191,16 @@ impl Load {
         let (result, duration) = measure_duration(commit).await;
         if get_serving_process() != process {
             return;
+        }
+        if let Some(samples) = &mut *self.samples.borrow_mut()
+            && !matches!(write, Write::Insert { row_count: 2.. })
+        {
+            samples.push(CommitSample {
+                machine: machine.index,
+                database,
+                duration,
+                start_time: get_time() - duration,
+            });
         }
         let mut outcomes = self.outcomes.borrow_mut();
         outcomes.commit_count += 1;

@@ -4,6 +4,7 @@ mod aging;
 mod dataset;
 mod fault_sequence;
 mod load;
+pub mod takeover_times;
 
 use std::time::Duration;
 

@@ -1,0 +1,120 @@
+//! Limits the replays and page fetches of a takeover that are in flight, so that they fill the link without a queue in
+//! which the log's responses would wait. `journal/takeover-time.md` has the measurements.
+
+use std::time::Duration;
+
+use super::pacer::BURST_RATE;
+use crate::Latencies;
+
+/// Enough for 1 GB/s.
+const MAX_BYTES: f64 = (16 << 20) as f64;
+/// The window settles where the log's median latency is this multiple of its usual 90th percentile.
+const TARGET_FACTOR: f64 = 1.1;
+/// The window ends after this time without a replay, unless it is full.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct TakeoverWindow {
+    byte_count: f64,
+    /// Measured before the window was full, since a standing queue would raise it.
+    target_latency: Duration,
+    expiry_time: Duration,
+}
+
+impl TakeoverWindow {
+    /// Starts a window, or extends the current one.
+    pub fn record_replay(&mut self, log: Latencies, now: Duration) {
+        if !self.is_active(now) {
+            (self.byte_count, self.target_latency) = (0.0, log.p90.mul_f64(TARGET_FACTOR));
+        }
+        self.expiry_time = now + IDLE_TIMEOUT;
+    }
+
+    pub fn is_active(&self, now: Duration) -> bool {
+        now < self.expiry_time
+    }
+
+    /// Returns the limit in bytes. It carries `BURST_RATE` at any latency, so a delay that has another cause than
+    /// these downloads cannot starve them.
+    pub fn get_limit(&self, log: Latencies) -> u64 {
+        let min_bytes = BURST_RATE * self.target_latency.max(log.recent).as_secs_f64();
+        self.byte_count.max(min_bytes).min(MAX_BYTES) as u64
+    }
+
+    /// Returns how long a download of `size` bytes may count as in flight.
+    pub fn get_timeout(&self, size: u64, log: Latencies) -> Duration {
+        2 * self.target_latency.max(log.recent) + Duration::from_secs_f64(size as f64 / BURST_RATE)
+    }
+
+    /// Call it when a download of `size` bytes ends while others wait. In one round trip, the window then changes by
+    /// the ratio of the target to the log's latency.
+    pub fn record_full_download(&mut self, size: u64, log: Latencies, now: Duration) {
+        let min_bytes = BURST_RATE * self.target_latency.as_secs_f64();
+        let ratio = self.target_latency.div_duration_f64(log.recent).min(2.0);
+        let byte_count = self.byte_count.max(min_bytes) + size as f64 * (ratio - 1.0);
+        (self.byte_count, self.expiry_time) = (byte_count.min(MAX_BYTES), now + IDLE_TIMEOUT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USUAL: Latencies = Latencies {
+        p25: Duration::from_millis(9),
+        p90: Duration::from_millis(12),
+        recent: Duration::from_millis(10),
+    };
+
+    /// Downloads for 0.5 s on a link of `link_rate`, while something else adds `other_delay` to each round trip.
+    /// Returns the rate in MB/s and the latency in ms of the last round trip.
+    fn settle_window(
+        window: &mut TakeoverWindow,
+        link_rate: f64,
+        other_delay: Duration,
+    ) -> [u64; 2] {
+        let (mut log, mut now, mut limit) = (USUAL, Duration::ZERO, 0);
+        window.record_replay(log, now);
+        while now < Duration::from_millis(500) {
+            limit = window.get_limit(log);
+            let transfer_time = Duration::from_secs_f64(limit as f64 / link_rate);
+            log.recent = transfer_time.max(USUAL.recent) + other_delay;
+            // A standing queue raises the percentiles too.
+            (log.p90, now) = (log.recent, now + log.recent);
+            window.record_full_download(limit, log, now);
+        }
+        [
+            (limit as f64 / log.recent.as_secs_f64() / 1e6).round() as u64,
+            log.recent.as_millis() as u64,
+        ]
+    }
+
+    #[test]
+    fn window_fills_a_link_of_any_rate_with_a_short_queue() {
+        for megabytes in [40, 60, 1000] {
+            let result = settle_window(
+                &mut TakeoverWindow::default(),
+                megabytes as f64 * 1e6,
+                Duration::ZERO,
+            );
+            assert_eq!(result, [megabytes, 13]);
+        }
+    }
+
+    #[test]
+    fn delay_with_another_cause_leaves_the_minimum_rate() {
+        let result = settle_window(&mut TakeoverWindow::default(), 1e9, Duration::from_millis(90));
+        assert_eq!(result, [32, 100]);
+    }
+
+    #[test]
+    fn window_starts_anew_after_an_idle_time() {
+        let mut window = TakeoverWindow::default();
+        window.record_replay(USUAL, Duration::ZERO);
+        let initial_limit = window.get_limit(USUAL);
+        settle_window(&mut window, 1e9, Duration::ZERO);
+        assert!(window.is_active(IDLE_TIMEOUT) && !window.is_active(2 * IDLE_TIMEOUT));
+        window.record_replay(USUAL, 2 * IDLE_TIMEOUT);
+        assert_eq!(window.get_limit(USUAL), initial_limit);
+    }
+}
