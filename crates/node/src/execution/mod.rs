@@ -25,7 +25,7 @@ use flotilla_engine::Engine;
 use flotilla_format::{IncarnationId, Receipt, ReceiptKey};
 use flotilla_log::ConfirmationTicket;
 use flotilla_pages::PageError;
-use flotilla_runtime::{CancellationToken, Pool, Runtime};
+use flotilla_runtime::{CancellationToken, Pool, Runtime, prefetch_on_poll};
 use flotilla_shard::{DatabaseLease, Shard, ShardContext};
 use futures::future::BoxFuture;
 use metrics::{Histogram, histogram};
@@ -170,7 +170,7 @@ impl Executor {
             meter: None,
         };
         let mut running = RunningExecution { runtime: &self.runtime, abandonment, future: None };
-        let result = running.future.insert(Box::pin(execution.run_request(origin))).await;
+        let result = running.future.insert(Box::pin(prefetch_on_poll(execution.run_request(origin)))).await;
         running.future = None;
         result
     }

@@ -5,6 +5,7 @@ mod current_work;
 mod memory_pressure;
 pub mod mutation;
 mod platform;
+mod prefetch;
 mod runtime;
 mod timeout;
 
@@ -15,4 +16,6 @@ pub use memory_pressure::{
     set_memory_pressure, set_process_memory,
 };
 pub use platform::{EvictionClass, JobInterruption, Platform, Pool};
+pub use prefetch::{prefetch_on_poll, prefetch_bytes};
+pub mod experiment;
 pub use runtime::Runtime;

@@ -72,7 +72,8 @@ impl Runtime {
 
     /// Runs `task` until it completes or the task group is cancelled.
     pub fn spawn(&self, pool: Pool, task: impl Future<Output = ()> + Send + 'static) {
-        self.platform.spawn(pool, Box::pin(self.run_until_cancelled(task).map(drop)));
+        let task = self.run_until_cancelled(task).map(drop);
+self.platform.spawn(pool, Box::pin(crate::prefetch_on_poll(task)));
     }
 
     /// Starts `task` at once and returns its output. The task continues if the returned future is

@@ -16,9 +16,10 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use super::pipelines;
 use super::socket::{ClientSocket, Phase};
 use crate::limits::{CHUNK_BYTES, SOCKET_TIMEOUT};
 use crate::routes::route_request;
@@ -46,7 +47,49 @@ where
     S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
 {
     let phase = Arc::new(Mutex::new(Phase::Idle));
-    let socket = TokioIo::new(ClientSocket::new(stream, phase.clone()));
+    let mut socket = ClientSocket::new(stream, phase.clone());
+    while flotilla_runtime::experiment::is_on('h') && socket.unread_input.is_empty() {
+        let input = state.close_idle.run_until_cancelled(pipelines::read_input(&mut socket)).await;
+        let Some(input) = input.transpose()?.filter(|input| !input.is_empty()) else {
+            return socket.shutdown().await;
+        };
+        if flotilla_runtime::experiment::is_on('r') {
+            tokio::task::yield_now().await;
+        }
+        let mut next_byte = None;
+        let response = {
+            let Some(request) = pipelines::parse_request(&input) else {
+                socket.unread_input = input;
+                break;
+            };
+            drop(input);
+            *phase.lock() = Phase::Serving;
+            let response = pin!(route_request(state, router, request));
+            pipelines::run_until_disconnected(&mut socket, &mut next_byte, response).await
+        };
+        let Some(mut response) = response else { return Ok(()) };
+        if state.node.is_stopped() {
+            state.close_idle.wait_until_cancelled().await;
+        }
+        *phase.lock() = Phase::Idle;
+        let is_last = state.stop_accepting.is_cancelled();
+        if is_last {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        pipelines::write_response(&mut socket, pipelines::encode_response(response)).await?;
+        if is_last {
+            return socket.shutdown().await;
+        }
+        socket.unread_input = next_byte.into_iter().collect();
+    }
+    Box::pin(flotilla_runtime::prefetch_on_poll(serve_with_hyper(state, router, socket, phase))).await
+}
+
+async fn serve_with_hyper<S>(state: &Arc<ServerState>, router: &Router, socket: ClientSocket<S>, phase: Arc<Mutex<Phase>>) -> io::Result<()>
+where
+    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+{
+    let socket = TokioIo::new(socket);
     let has_unread_body = Arc::new(AtomicBool::new(false));
     let service = service_fn(|request: Request<Incoming>| {
         *phase.lock() = Phase::Serving;
@@ -54,7 +97,7 @@ where
         let request = request.map(|body| {
             axum::body::Body::new(TrackedBody { body, is_unread: has_unread_body.clone() })
         });
-        async {
+        flotilla_runtime::prefetch_on_poll(async {
             let mut response = route_request(state, router, request).await;
             // A client may react to a fenced node's error with a new connection, which only the next incarnation may accept.
             if state.node.is_stopped() {
@@ -74,7 +117,7 @@ where
                 }
             }
             Ok::<_, Infallible>(response)
-        }
+        })
     });
     let mut connection = pin!(
         http1::Builder::new()

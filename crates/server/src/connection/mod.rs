@@ -1,6 +1,7 @@
 //! Accepts client connections for one incarnation, and closes them when it ends.
 
 mod http;
+mod pipelines;
 mod socket;
 mod tls;
 

@@ -39,6 +39,8 @@ pub enum Phase {
 
 pub struct ClientSocket<S> {
     stream: S,
+    /// Returned by reads before any more of `stream`.
+    pub unread_input: bytes::Bytes,
     phase: Arc<Mutex<Phase>>,
     read_timer: Timer,
     write_timer: Timer,
@@ -67,6 +69,7 @@ impl<S> ClientSocket<S> {
     pub fn new(stream: S, phase: Arc<Mutex<Phase>>) -> Self {
         Self {
             stream,
+            unread_input: bytes::Bytes::new(),
             phase,
             read_timer: Timer::default(),
             write_timer: Timer::default(),
@@ -97,7 +100,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let this = &mut *self;
-        let result = Pin::new(&mut this.stream).poll_read(context, buffer);
+        let result = match this.unread_input.len().min(buffer.remaining()) {
+            0 => Pin::new(&mut this.stream).poll_read(context, buffer),
+            length => {
+                buffer.put_slice(&this.unread_input.split_to(length));
+                Poll::Ready(Ok(()))
+            }
+        };
         let mut phase = this.phase.lock();
         if result.is_ready() {
             // No pool counts the buffer of incomplete headers, which grows with each further read.
@@ -145,7 +154,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
             free_bytes -= bounded_slice.len();
         }
         let bounded_slices = &bounded_slices[..slices.len().min(8)];
-        match Pin::new(&mut self.stream).poll_write_vectored(context, bounded_slices)? {
+        let result = match bounded_slices {
+            [bytes] => Pin::new(&mut self.stream).poll_write(context, bytes),
+            _ => Pin::new(&mut self.stream).poll_write_vectored(context, bounded_slices),
+        };
+        match result? {
             Poll::Ready(byte_count) => {
                 self.unflushed_bytes += byte_count;
                 self.last_transfer_time = Instant::now();

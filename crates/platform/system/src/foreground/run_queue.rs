@@ -1,7 +1,10 @@
 //! The order in which tasks and jobs run.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use flotilla_runtime::experiment::is_on;
 
 /// Tasks precede jobs, so that an overload queues behind the engine's admission, which knows the databases,
 /// and not in the sockets. Jobs keep this share, so that refusals cannot take the whole processor.
@@ -10,8 +13,9 @@ const MAX_TASKS_PER_JOB: u32 = 16;
 const SATURATED_JOB_DELAY: Duration = Duration::from_millis(5);
 /// Jobs of low priority then keep this share.
 const MAX_JOBS_PER_LOW_PRIORITY_JOB: u32 = 8;
-/// `mean_delay` follows about this many of the latest waits.
-const DELAY_SAMPLE_COUNT: u32 = 256;
+
+/// The metadata of a task that has not run yet.
+pub const NO_SLOT: usize = usize::MAX;
 
 #[derive(Clone, Copy)]
 pub enum JobPriority {
@@ -20,98 +24,147 @@ pub enum JobPriority {
 }
 
 pub enum Work {
-    Task(async_task::Runnable),
+    /// The metadata is the index of the slot in which it last ran.
+    Task(async_task::Runnable<(AtomicUsize, (usize, usize))>),
     Job(Box<dyn FnOnce() + Send>, JobPriority),
+}
+
+impl Work {
+    pub fn is_job(&self) -> bool {
+        matches!(self, Self::Job(..))
+    }
+
+    pub fn get_last_slot(&self) -> Option<usize> {
+        let Self::Task(task) = self else { return None };
+        Some(task.metadata().0.load(Relaxed)).filter(|index| *index != NO_SLOT)
+    }
+
+    pub fn set_last_slot(&self, index: usize) {
+        if let Self::Task(task) = self {
+            task.metadata().0.store(index, Relaxed);
+        }
+    }
+}
+
+/// In the order of precedence.
+#[derive(Clone, Copy)]
+pub enum WorkClass {
+    Task,
+    Job,
+    LowPriorityJob,
+}
+
+impl WorkClass {
+    pub const ALL: [Self; 3] = [Self::Task, Self::Job, Self::LowPriorityJob];
+
+    pub fn list_allowed(allows_jobs: bool) -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().take(if allows_jobs { Self::ALL.len() } else { 1 })
+    }
 }
 
 /// It has one entry for each task and job at most, whose numbers their callers limit.
 #[derive(Default)]
 pub struct RunQueue {
-    tasks: VecDeque<(Work, Instant)>,
-    jobs: VecDeque<(Work, Instant)>,
-    low_priority_jobs: VecDeque<(Work, Instant)>,
+    /// For each `WorkClass`, with the time of the push.
+    entries: [VecDeque<(Work, Duration)>; WorkClass::ALL.len()],
     /// The tasks that have overtaken the next job.
     overtaking_count: u32,
-    /// The jobs that have run while the first of `low_priority_jobs` has waited.
+    /// The jobs that have run while the first job of low priority has waited.
     overtaking_job_count: u32,
-    pub mean_delay: Duration,
+    job_run_length: u32,
 }
 
 impl RunQueue {
-    pub fn push_work(&mut self, work: Work, now: Instant) {
-        match work {
-            Work::Task(_) => self.tasks.push_back((work, now)),
-            Work::Job(_, JobPriority::Normal) => self.jobs.push_back((work, now)),
-            Work::Job(_, JobPriority::Low) => self.low_priority_jobs.push_back((work, now)),
-        }
+    pub fn push_work(&mut self, work: Work, now: Duration) {
+        let class = match work {
+            Work::Task(_) => WorkClass::Task,
+            Work::Job(_, JobPriority::Normal) => WorkClass::Job,
+            Work::Job(_, JobPriority::Low) => WorkClass::LowPriorityJob,
+        };
+        self.entries[class as usize].push_back((work, now));
     }
 
     pub fn get_length(&self) -> usize {
-        self.tasks.len() + self.jobs.len() + self.low_priority_jobs.len()
+        self.entries.iter().map(VecDeque::len).sum()
     }
 
-    pub fn has_work(&self, allows_jobs: bool) -> bool {
-        !self.tasks.is_empty() || (allows_jobs && self.has_job())
+    pub fn get_oldest_time(&self, class: WorkClass) -> Option<Duration> {
+        Some(self.entries[class as usize].front()?.1)
     }
 
-    /// Returns when the entry that has waited longest was pushed.
-    pub fn get_oldest_time(&self) -> Option<Instant> {
-        let queues = [&self.tasks, &self.jobs, &self.low_priority_jobs];
-        queues.into_iter().filter_map(|queue| Some(queue.front()?.1)).min()
-    }
-
-    pub fn pop_work(&mut self, allows_jobs: bool, now: Instant) -> Option<Work> {
-        let has_job = allows_jobs && self.has_job();
-        let selects_job =
-            has_job && (self.tasks.is_empty() || self.overtaking_count >= MAX_TASKS_PER_JOB);
+    /// Returns the next work, and the time of its push.
+    pub fn pop_work(&mut self, allows_jobs: bool, now: Duration) -> Option<(Work, Duration)> {
+        let task_count = self.entries[WorkClass::Task as usize].len();
+        let has_job = allows_jobs && self.get_length() > task_count;
+        let selects_job = has_job && (task_count == 0 || self.overtaking_count >= MAX_TASKS_PER_JOB || is_on('j') && self.job_run_length % 8 != 0);
+        self.job_run_length = if selects_job { self.job_run_length + 1 } else { 0 };
         self.overtaking_count = if has_job && !selects_job { self.overtaking_count + 1 } else { 0 };
-        let (work, push_time) =
-            if selects_job { self.pop_job(now) } else { self.tasks.pop_front() }?;
-        let delay = now.saturating_duration_since(push_time);
-        self.mean_delay = (self.mean_delay * (DELAY_SAMPLE_COUNT - 1) + delay) / DELAY_SAMPLE_COUNT;
-        Some(work)
+        let class = if selects_job { self.select_job_class(now) } else { WorkClass::Task };
+        let entry = self.pop_class(class);
+        if is_on('n') {
+            let get_address = |work: &Work| match work {
+                Work::Task(task) => (std::ptr::from_ref(task.metadata()).addr(), 64),
+                Work::Job(job, _) => (std::ptr::from_ref(&**job).addr(), size_of_val(&**job)),
+            };
+            let mut entries = self.entries[class as usize].iter().map(|(work, _)| work);
+            let (address, length) = match entries.next() {
+                Some(Work::Task(task)) => task.metadata().1,
+                work => work.map(get_address).unwrap_or_default(),
+            };
+            flotilla_runtime::prefetch_bytes(address, length);
+            let (address, length) = entries.next().map(get_address).unwrap_or_default();
+            flotilla_runtime::prefetch_bytes(address, length);
+        }
+        entry
     }
 
-    fn has_job(&self) -> bool {
-        !self.jobs.is_empty() || !self.low_priority_jobs.is_empty()
+    pub fn pop_class(&mut self, class: WorkClass) -> Option<(Work, Duration)> {
+        self.entries[class as usize].pop_front()
     }
 
-    fn pop_job(&mut self, now: Instant) -> Option<(Work, Instant)> {
-        let Some(&(_, low_push_time)) = self.low_priority_jobs.front() else {
-            return self.jobs.pop_front();
+    fn select_job_class(&mut self, now: Duration) -> WorkClass {
+        let Some(low_push_time) = self.get_oldest_time(WorkClass::LowPriorityJob) else {
+            return WorkClass::Job;
         };
         let allows_overtaking = now >= low_push_time + SATURATED_JOB_DELAY
             && self.overtaking_job_count < MAX_JOBS_PER_LOW_PRIORITY_JOB;
-        if self.jobs.front().is_some_and(|(_, time)| allows_overtaking || *time <= low_push_time) {
+        let push_time = self.get_oldest_time(WorkClass::Job);
+        if push_time.is_some_and(|time| allows_overtaking || time <= low_push_time) {
             self.overtaking_job_count += 1;
-            return self.jobs.pop_front();
+            return WorkClass::Job;
         }
         self.overtaking_job_count = 0;
-        self.low_priority_jobs.pop_front()
+        WorkClass::LowPriorityJob
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn create_queue(job_count: usize, task_count: usize, now: Instant) -> RunQueue {
+    pub fn create_task() -> Work {
+        let builder = async_task::Builder::new().metadata((AtomicUsize::new(NO_SLOT), (0, 0)));
+        Work::Task(builder.spawn(|_| async {}, drop).0)
+    }
+
+    pub fn create_job() -> Work {
+        Work::Job(Box::new(|| ()), JobPriority::Normal)
+    }
+
+    fn create_queue(job_count: usize, task_count: usize, now: Duration) -> RunQueue {
         let mut queue = RunQueue::default();
-        (0..job_count)
-            .for_each(|_| queue.push_work(Work::Job(Box::new(|| ()), JobPriority::Normal), now));
-        for _ in 0..task_count {
-            queue.push_work(Work::Task(async_task::spawn(async {}, drop).0), now);
-        }
+        (0..job_count).for_each(|_| queue.push_work(create_job(), now));
+        (0..task_count).for_each(|_| queue.push_work(create_task(), now));
         queue
     }
 
     #[test]
     fn tasks_precede_jobs_but_do_not_starve_them() {
-        let now = Instant::now();
+        let now = Duration::ZERO;
         let mut queue = create_queue(3, 40, now);
         let order = std::iter::from_fn(|| queue.pop_work(true, now)).enumerate();
         let job_indexes: Vec<_> = order
-            .filter(|(_, work)| matches!(work, Work::Job(..)))
+            .filter(|(_, (work, _))| matches!(work, Work::Job(..)))
             .map(|(index, _)| index)
             .collect();
         assert_eq!(job_indexes, [16, 33, 42]);
@@ -119,7 +172,7 @@ mod tests {
 
     #[test]
     fn low_priority_jobs_are_overtaken_only_once_they_have_waited_and_do_not_starve() {
-        let now = Instant::now();
+        let now = Duration::ZERO;
         let find_indexes = |delay| {
             let mut queue = RunQueue::default();
             for priority in [[JobPriority::Low; 2].as_slice(), &[JobPriority::Normal; 20]].concat()
@@ -131,7 +184,7 @@ mod tests {
             }
             let order = std::iter::from_fn(|| queue.pop_work(true, now + delay)).enumerate();
             let low_priority_jobs =
-                order.filter(|(_, work)| matches!(work, Work::Job(_, JobPriority::Low)));
+                order.filter(|(_, (work, _))| matches!(work, Work::Job(_, JobPriority::Low)));
             low_priority_jobs.map(|(index, _)| index).collect::<Vec<_>>()
         };
         assert_eq!(find_indexes(SATURATED_JOB_DELAY / 2), [0, 1]);
@@ -140,17 +193,9 @@ mod tests {
 
     #[test]
     fn jobs_wait_while_they_are_not_allowed() {
-        let now = Instant::now();
+        let now = Duration::ZERO;
         let mut queue = create_queue(1, 20, now);
         assert_eq!(std::iter::from_fn(|| queue.pop_work(false, now)).count(), 20);
-        assert!(!queue.has_work(false) && queue.has_work(true));
-    }
-
-    #[test]
-    fn mean_delay_approaches_the_wait() {
-        let (now, delay) = (Instant::now(), Duration::from_millis(10));
-        let mut queue = create_queue(0, 2000, now);
-        while queue.pop_work(true, now + delay).is_some() {}
-        assert!((delay.mul_f64(0.99)..=delay).contains(&queue.mean_delay));
+        assert!(queue.pop_work(true, now).is_some());
     }
 }

@@ -12,7 +12,9 @@ use flotilla_runtime::{
     JobInterruption, MemoryPressure, get_memory_pressure, is_memory_exhausted,
     release_thread_memory,
 };
+use futures::FutureExt;
 use rustix::time::ClockId;
+use tokio::task::coop::unconstrained;
 
 use super::run_queue::Work;
 use super::scheduler::Scheduler;
@@ -156,10 +158,10 @@ impl Worker {
         let _context = handle.enter();
         set_scheduling_class(SchedulingClass::Interactive);
         enable_thread_cache();
-        self.scheduler.serve_queue(|work| match work {
-            // Tokio gives this poll a budget, so that a task whose socket is always ready yields.
-            Work::Task(runnable) => drop(handle.block_on(async { runnable.run() })),
-            Work::Job(job, _) => self.run_job(job),
+        self.scheduler.serve_queues(|work| match work {
+            Work::Task(runnable) => drop(runnable.run()),
+            // A job polls futures in a loop, in which nothing would renew the budget of a task.
+            Work::Job(job, _) => drop(unconstrained(async { self.run_job(job) }).now_or_never()),
         });
         disable_thread_cache();
     }
