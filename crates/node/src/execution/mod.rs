@@ -170,7 +170,7 @@ impl Executor {
             meter: None,
         };
         let mut running = RunningExecution { runtime: &self.runtime, abandonment, future: None };
-        let result = running.future.insert(Box::pin(prefetch_on_poll(execution.run_request(origin)))).await;
+        let result = running.future.insert(execution.into_future(origin)).await;
         running.future = None;
         result
     }
@@ -197,6 +197,13 @@ impl Executor {
 }
 
 impl Execution {
+    /// Not inlined, or each caller's crate and codegen unit would compile a copy of the whole execution. Local and
+    /// forwarded requests would then not share their code in the processor's caches.
+    #[inline(never)]
+    fn into_future(self, origin: Option<Origin>) -> BoxFuture<'static, Result<Reply, Failure>> {
+        Box::pin(prefetch_on_poll(self.run_request(origin)))
+    }
+
     async fn run_request(mut self, origin: Option<Origin>) -> Result<Reply, Failure> {
         let (_lease, result) = match self.load_database(origin).await {
             Ok(lease) => (Some(lease), self.execute_operation(origin).await),

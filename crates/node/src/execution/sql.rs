@@ -25,11 +25,6 @@ impl Execution {
         executor: &Executor,
         origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
-        if flotilla_runtime::experiment::is_on('c') {
-            // Commits of one period of 3 ms run back to back. Tokio's timer fires them in one tick.
-            let phase = executor.runtime.get_monotonic_time().as_micros() as u64 % 3000;
-            executor.runtime.sleep(std::time::Duration::from_micros(3000 - phase)).await;
-        }
         let shard = self.shard.clone();
         let mut running =
             shard.activity.begin_request(|| continues_transaction(&self.request.body)).await;

@@ -135,9 +135,6 @@ impl Router {
         let database =
             matches!(request.operation, Operation::Sql(_)).then(|| request.database.clone());
         let mut delivery = self.create_delivery(request);
-        if flotilla_runtime::experiment::is_on('t') {
-            return self.run_attempts(claims, &mut delivery).await;
-        }
         let attempts = async {
             let mut attempts = pin!(self.run_attempts(claims, &mut delivery));
             let first_timeout = self.request_timeout - self.request_timeout / LOOKUP_TIME_DIVISOR;

@@ -16,6 +16,5 @@ pub use memory_pressure::{
     set_memory_pressure, set_process_memory,
 };
 pub use platform::{EvictionClass, JobInterruption, Platform, Pool};
-pub use prefetch::{prefetch_on_poll, prefetch_bytes};
-pub mod experiment;
+pub use prefetch::prefetch_on_poll;
 pub use runtime::Runtime;

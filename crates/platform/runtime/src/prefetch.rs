@@ -8,7 +8,6 @@ use pin_project_lite::pin_project;
 const CACHE_LINE_BYTES: usize = 64;
 const MAX_PREFETCHED_BYTES: usize = 8 << 10;
 
-
 pin_project! {
     /// After a wait for the store, a request's state is in no cache. Each nested future would find the next
     /// only after a miss of its own, whereas prefetches overlap.
@@ -28,17 +27,11 @@ impl<F: Future> Future for Prefetched<F> {
     type Output = F::Output;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
-        if crate::experiment::is_on('p') {
-            prefetch_bytes(std::ptr::from_ref(&self.future).addr(), size_of::<F>());
+        let start = std::ptr::from_ref(&self.future).cast::<i8>();
+        for offset in (0..size_of::<F>().min(MAX_PREFETCHED_BYTES)).step_by(CACHE_LINE_BYTES) {
+            prefetch_line(start.wrapping_add(offset));
         }
         self.project().future.poll(context)
-    }
-}
-
-#[inline]
-pub fn prefetch_bytes(address: usize, length: usize) {
-    for offset in (0..length.min(MAX_PREFETCHED_BYTES)).step_by(CACHE_LINE_BYTES) {
-        prefetch_line(std::ptr::without_provenance(address + offset));
     }
 }
 

@@ -7,7 +7,7 @@ use futures::future::{FutureExt, pending};
 use tokio::sync::oneshot;
 
 use crate::timeout::Timeout;
-use crate::{CancellationToken, JobInterruption, Platform, Pool, UntilCancelled};
+use crate::{CancellationToken, JobInterruption, Platform, Pool, UntilCancelled, prefetch_on_poll};
 
 /// A platform, and a group of tasks that are cancelled together when an incarnation ends.
 #[derive(Clone)]
@@ -73,7 +73,7 @@ impl Runtime {
     /// Runs `task` until it completes or the task group is cancelled.
     pub fn spawn(&self, pool: Pool, task: impl Future<Output = ()> + Send + 'static) {
         let task = self.run_until_cancelled(task).map(drop);
-self.platform.spawn(pool, Box::pin(crate::prefetch_on_poll(task)));
+        self.platform.spawn(pool, Box::pin(prefetch_on_poll(task)));
     }
 
     /// Starts `task` at once and returns its output. The task continues if the returned future is

@@ -3,7 +3,6 @@
 mod clock;
 mod code_pages;
 mod descriptors;
-mod experiment;
 mod fatal_errors;
 mod foreground;
 mod platform;

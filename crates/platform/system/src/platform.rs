@@ -28,7 +28,6 @@ impl SystemPlatform {
     }
 
     pub fn with_core_count(core_count: usize) -> io::Result<Arc<Self>> {
-        crate::experiment::start_experiment();
         let background_thread_count = (core_count / 2).clamp(2, 16);
         // A further log thread adds wake-ups to every batch: see journal/commit-path.md.
         let log_thread_count = 1 + core_count / 64;
@@ -56,7 +55,6 @@ impl Platform for SystemPlatform {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
         match pool {
             Pool::Foreground => self.foreground.spawn_task(task),
-            Pool::Log if flotilla_runtime::experiment::is_on('l') => self.foreground.spawn_task(task),
             Pool::Log => drop(self.log.handle.spawn(task)),
             Pool::Background => drop(self.background.handle.spawn(task)),
         }

@@ -1,27 +1,22 @@
-//! Serves HTTP/1.1 on one connection.
+//! Serves HTTP/1.1 on one connection. Hyper takes it over for each request that is not a small pipeline.
 
-use std::convert::Infallible;
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
 
 use axum::Router;
-use axum::http::{HeaderValue, Request, StatusCode, header};
-use bytes::Bytes;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
+use axum::body::HttpBody;
+use axum::extract::Request;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::Response;
+use flotilla_runtime::CancellationToken;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::pipelines;
-use super::socket::{ClientSocket, Phase};
-use crate::limits::{CHUNK_BYTES, SOCKET_TIMEOUT};
+use super::pipelines::{encode_response, parse_request, read_input, write_response};
+use super::socket::{ClientSocket, Phase, SocketStatus};
+use crate::limits::SOCKET_TIMEOUT;
 use crate::routes::route_request;
 use crate::state::ServerState;
 
@@ -31,139 +26,97 @@ pub async fn serve_connection(
     stream: TcpStream,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    let service = HttpService {
+        handle_request: |request| route_request(state, router, request),
+        is_fenced: &|| state.node.is_stopped(),
+        stop_accepting: &state.stop_accepting,
+        close_idle: &state.close_idle,
+    };
     let Some(acceptor) = &state.config.tls_acceptor else {
-        return serve_http(state, router, stream).await;
+        return service.serve_stream(stream).await;
     };
     // Boxed, so that the TLS state does not enlarge the tasks of plain connections.
     Box::pin(async {
         let stream = tokio::time::timeout(SOCKET_TIMEOUT, acceptor.accept(stream)).await??;
-        serve_http(state, router, stream).await
+        service.serve_stream(stream).await
     })
     .await
 }
 
-async fn serve_http<S>(state: &Arc<ServerState>, router: &Router, stream: S) -> io::Result<()>
-where
-    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
-{
-    let phase = Arc::new(Mutex::new(Phase::Idle));
-    let mut socket = ClientSocket::new(stream, phase.clone());
-    while flotilla_runtime::experiment::is_on('h') && socket.unread_input.is_empty() {
-        let input = state.close_idle.run_until_cancelled(pipelines::read_input(&mut socket)).await;
-        let Some(input) = input.transpose()?.filter(|input| !input.is_empty()) else {
-            return socket.shutdown().await;
-        };
-        if flotilla_runtime::experiment::is_on('r') {
-            tokio::task::yield_now().await;
-        }
-        let mut next_byte = None;
-        let response = {
-            let Some(request) = pipelines::parse_request(&input) else {
-                socket.unread_input = input;
-                break;
+pub(super) struct HttpService<'a, H> {
+    pub handle_request: H,
+    pub is_fenced: &'a (dyn Fn() -> bool + Sync),
+    pub stop_accepting: &'a CancellationToken,
+    pub close_idle: &'a CancellationToken,
+}
+
+impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
+    pub async fn serve_stream<S>(&self, stream: S) -> io::Result<()>
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let status = Arc::new(SocketStatus::default());
+        let mut socket = ClientSocket::new(stream, status.clone());
+        // It lasts for all requests, since the token's lock is shared by the whole node.
+        let mut close_idle = pin!(self.close_idle.wait_until_cancelled());
+        loop {
+            let input = tokio::select! {
+                biased;
+                input = read_input(&mut socket) => input?,
+                () = &mut close_idle => break,
             };
-            drop(input);
-            *phase.lock() = Phase::Serving;
-            let response = pin!(route_request(state, router, request));
-            pipelines::run_until_disconnected(&mut socket, &mut next_byte, response).await
-        };
-        let Some(mut response) = response else { return Ok(()) };
-        if state.node.is_stopped() {
-            state.close_idle.wait_until_cancelled().await;
-        }
-        *phase.lock() = Phase::Idle;
-        let is_last = state.stop_accepting.is_cancelled();
-        if is_last {
-            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-        }
-        pipelines::write_response(&mut socket, pipelines::encode_response(response)).await?;
-        if is_last {
-            return socket.shutdown().await;
-        }
-        socket.unread_input = next_byte.into_iter().collect();
-    }
-    Box::pin(flotilla_runtime::prefetch_on_poll(serve_with_hyper(state, router, socket, phase))).await
-}
-
-async fn serve_with_hyper<S>(state: &Arc<ServerState>, router: &Router, socket: ClientSocket<S>, phase: Arc<Mutex<Phase>>) -> io::Result<()>
-where
-    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
-{
-    let socket = TokioIo::new(socket);
-    let has_unread_body = Arc::new(AtomicBool::new(false));
-    let service = service_fn(|request: Request<Incoming>| {
-        *phase.lock() = Phase::Serving;
-        has_unread_body.store(!request.body().is_end_stream(), Relaxed);
-        let request = request.map(|body| {
-            axum::body::Body::new(TrackedBody { body, is_unread: has_unread_body.clone() })
-        });
-        flotilla_runtime::prefetch_on_poll(async {
-            let mut response = route_request(state, router, request).await;
-            // A client may react to a fenced node's error with a new connection, which only the next incarnation may accept.
-            if state.node.is_stopped() {
-                state.close_idle.wait_until_cancelled().await;
+            if input.is_empty() {
+                break;
             }
-            if response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                // The next request cannot be found behind an unread body, so the connection must end.
-                let has_unread_body = has_unread_body.load(Relaxed);
-                *phase.lock() = match response.body().size_hint().exact().is_none() {
-                    _ if has_unread_body => Phase::Refused,
-                    true => Phase::Streaming,
-                    false => Phase::Idle,
-                };
-                if has_unread_body || state.stop_accepting.is_cancelled() {
-                    let close = HeaderValue::from_static("close");
-                    response.headers_mut().insert(header::CONNECTION, close);
+            let Some(request) = parse_request(&input) else {
+                socket.unread_input(input);
+                match Box::pin(self.serve_with_hyper(socket, &status)).await? {
+                    Some(idle_socket) => socket = idle_socket,
+                    None => return Ok(()),
                 }
+                continue;
+            };
+            // The request frees the buffer as soon as it has copied its body.
+            drop(input);
+            status.set_phase(Phase::Serving);
+            let response = {
+                let response = pin!((self.handle_request)(request));
+                tokio::select! {
+                    biased;
+                    response = response => response,
+                    () = socket.wait_for_disconnection() => return Ok(()),
+                }
+            };
+            let response = self.finish_response(response, &status).await;
+            let is_last = response.headers().contains_key(header::CONNECTION);
+            write_response(&mut socket, encode_response(response)).await?;
+            if is_last {
+                break;
             }
-            Ok::<_, Infallible>(response)
-        })
-    });
-    let mut connection = pin!(
-        http1::Builder::new()
-            // `ClientSocket` has the timeouts.
-            .header_read_timeout(None)
-            .max_buf_size(CHUNK_BYTES)
-            .serve_connection(socket, service)
-            .with_upgrades()
-    );
-    let result = match state.close_idle.run_until_cancelled(connection.as_mut()).await {
-        Some(result) => result,
-        None => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
         }
-    };
-    result.map_err(io::Error::other)
-}
-
-/// A request body that clears `is_unread` at its end.
-struct TrackedBody {
-    body: Incoming,
-    is_unread: Arc<AtomicBool>,
-}
-
-impl Body for TrackedBody {
-    type Data = Bytes;
-    type Error = hyper::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        let is_trailers = matches!(&frame, Some(Ok(frame)) if frame.is_trailers());
-        if frame.is_none() || is_trailers || self.body.is_end_stream() {
-            self.is_unread.store(false, Relaxed);
-        }
-        Poll::Ready(frame)
+        socket.shutdown().await
     }
 
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+    /// Decides whether the connection continues after `response`.
+    pub async fn finish_response(&self, mut response: Response, status: &SocketStatus) -> Response {
+        // A client may react to a fenced node's error with a new connection, which only the next incarnation may accept.
+        if (self.is_fenced)() {
+            self.close_idle.wait_until_cancelled().await;
+        }
+        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+            // The next request cannot be found behind an unread body, so the connection must end.
+            let has_unread_body = status.has_unread_body.load(Relaxed);
+            status.set_phase(match response.body().size_hint().exact().is_none() {
+                _ if has_unread_body => Phase::Refused,
+                true => Phase::Streaming,
+                false => Phase::Idle,
+            });
+            if has_unread_body || self.stop_accepting.is_cancelled() {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+        }
+        response
     }
 }

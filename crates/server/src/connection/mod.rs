@@ -1,8 +1,11 @@
 //! Accepts client connections for one incarnation, and closes them when it ends.
 
+mod general;
 mod http;
 mod pipelines;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 use std::io;

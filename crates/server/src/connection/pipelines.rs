@@ -1,9 +1,11 @@
-//! Serves the small pipelines with which a connection begins, without hyper and without a buffer between requests.
+//! Reads and writes the common case of HTTP/1.1: a small pipeline that arrives in one piece.
+//!
+//! Hyper keeps two buffers and a state machine for each connection, which are in no cache when the next request arrives.
+//! Here an idle connection has no buffer, and a request borrows the one that its thread has freed last.
 
 use std::future::poll_fn;
 use std::io::{self, Write};
-use std::pin::{Pin, pin};
-use std::task::Poll;
+use std::pin::pin;
 use std::time::SystemTime;
 
 use axum::body::Body;
@@ -15,8 +17,10 @@ use futures::FutureExt;
 use http_body_util::BodyExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+/// The largest size that the allocator caches for each thread.
 const BUFFER_BYTES: usize = 16 << 10;
 const MAX_HEADER_COUNT: usize = 32;
+const TYPICAL_HEAD_BYTES: usize = 256;
 
 /// Returns the bytes that have arrived, or none at the end of the connection.
 pub async fn read_input(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
@@ -41,12 +45,20 @@ pub fn parse_request(input: &Bytes) -> Option<Request> {
     for httparse::Header { name, value } in head.headers.iter() {
         let name = HeaderName::from_bytes(name.as_bytes()).ok()?;
         match name {
-            header::CONTENT_LENGTH if body_length.is_none() && value.iter().all(u8::is_ascii_digit) => {
+            header::CONTENT_LENGTH
+                if body_length.is_none() && value.iter().all(u8::is_ascii_digit) =>
+            {
                 body_length = Some(str::from_utf8(value).ok()?.parse().ok()?);
             }
             header::CONNECTION if value.eq_ignore_ascii_case(b"keep-alive") => {}
-            header::CONTENT_LENGTH | header::CONNECTION | header::TRANSFER_ENCODING | header::EXPECT | header::UPGRADE => return None,
-            name => drop(headers.append(name, HeaderValue::from_maybe_shared(input.slice_ref(value)).ok()?)),
+            header::CONTENT_LENGTH
+            | header::CONNECTION
+            | header::TRANSFER_ENCODING
+            | header::EXPECT
+            | header::UPGRADE => return None,
+            name => drop(
+                headers.append(name, HeaderValue::from_maybe_shared(input.slice_ref(value)).ok()?),
+            ),
         }
     }
     if body_length != Some(input.len() - head_length) {
@@ -59,32 +71,11 @@ pub fn parse_request(input: &Bytes) -> Option<Request> {
     Some(request)
 }
 
-/// Returns the output of `future`, or `None` if the client disconnects first. Sets `next_byte` if it sends more.
-pub async fn run_until_disconnected<T>(
-    socket: &mut (impl AsyncRead + Unpin),
-    next_byte: &mut Option<u8>,
-    mut future: Pin<&mut impl Future<Output = T>>,
-) -> Option<T> {
-    poll_fn(|context| {
-        let output = future.as_mut().poll(context);
-        if output.is_pending() && next_byte.is_none() {
-            match pin!(socket.read_u8()).poll(context) {
-                Poll::Ready(Ok(byte)) => *next_byte = Some(byte),
-                Poll::Ready(Err(_)) => return Poll::Ready(None),
-                Poll::Pending => {}
-            }
-        }
-        output.map(Some)
-    })
-    .await
-}
-
 pub fn encode_response(response: Response) -> impl Buf {
     let (parts, mut body) = response.into_parts();
     let frame = body.frame().now_or_never().expect("a pipeline's response is in memory");
     let body = frame.and_then(|frame| frame.ok()?.into_data().ok()).unwrap_or_default();
-    let is_copied = flotilla_runtime::experiment::is_on('s') && body.len() < 15_000;
-    let mut head = Vec::with_capacity(256 + if is_copied { body.len() } else { 0 });
+    let mut head = Vec::with_capacity(TYPICAL_HEAD_BYTES);
     let reason = parts.status.canonical_reason().unwrap_or_default();
     for part in ["HTTP/1.1 ", parts.status.as_str(), " ", reason, "\r\n"] {
         head.extend_from_slice(part.as_bytes());
@@ -96,17 +87,13 @@ pub fn encode_response(response: Response) -> impl Buf {
     }
     let date = httpdate::HttpDate::from(SystemTime::now());
     write!(head, "content-length: {}\r\ndate: {date}\r\n\r\n", body.len()).expect("a vector grows");
-    if is_copied {
-        head.extend_from_slice(&body);
-        return Buf::chain(io::Cursor::new(head), Bytes::new());
-    }
     Buf::chain(io::Cursor::new(head), body)
 }
 
-pub async fn write_response(socket: &mut (impl AsyncWrite + Unpin), mut response: impl Buf) -> io::Result<()> {
-    if flotilla_runtime::experiment::is_on('y') {
-        tokio::task::yield_now().await;
-    }
+pub async fn write_response(
+    socket: &mut (impl AsyncWrite + Unpin),
+    mut response: impl Buf,
+) -> io::Result<()> {
     socket.write_all_buf(&mut response).await?;
     socket.flush().await
 }

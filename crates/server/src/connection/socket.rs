@@ -1,14 +1,19 @@
 //! A socket that times out slow clients and splits large writes.
 
+use std::future::pending;
 use std::io::{self, IoSlice};
+use std::mem::take;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_runtime::is_memory_exhausted;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::limits::{
@@ -19,9 +24,10 @@ use crate::limits::{
 /// At the speed of the link, a few oversized requests would take the cores from other databases.
 const MAX_DISCARDED_BYTES_PER_SECOND: f64 = 32e6;
 
-/// Where the connection is in its current request. The HTTP service and the socket both update it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Where the connection is in its current request.
+#[derive(Clone, Copy, PartialEq, Eq, Default)]
 pub enum Phase {
+    #[default]
     Idle,
     /// Is `Idle` after a response has been created whose body is a stream: an export or a large cursor.
     Streaming,
@@ -37,11 +43,31 @@ pub enum Phase {
     },
 }
 
+/// The HTTP service and the socket both update it.
+#[derive(Default)]
+pub struct SocketStatus {
+    phase: Mutex<Phase>,
+    pub has_unread_body: AtomicBool,
+    has_unflushed_output: AtomicBool,
+}
+
+impl SocketStatus {
+    pub fn set_phase(&self, phase: Phase) {
+        *self.phase.lock() = phase;
+    }
+
+    /// Returns whether the last request has a response, and all writes so far are complete.
+    pub fn is_idle(&self) -> bool {
+        matches!(*self.phase.lock(), Phase::Idle | Phase::Streaming)
+            && !self.has_unflushed_output.load(Relaxed)
+    }
+}
+
 pub struct ClientSocket<S> {
     stream: S,
-    /// Returned by reads before any more of `stream`.
-    pub unread_input: bytes::Bytes,
-    phase: Arc<Mutex<Phase>>,
+    /// Reads return it before any more of `stream`.
+    unread_input: Bytes,
+    status: Arc<SocketStatus>,
     read_timer: Timer,
     write_timer: Timer,
     /// When a write first had to wait since the last completed flush.
@@ -66,11 +92,11 @@ impl Timer {
 }
 
 impl<S> ClientSocket<S> {
-    pub fn new(stream: S, phase: Arc<Mutex<Phase>>) -> Self {
+    pub fn new(stream: S, status: Arc<SocketStatus>) -> Self {
         Self {
             stream,
-            unread_input: bytes::Bytes::new(),
-            phase,
+            status,
+            unread_input: Bytes::new(),
             read_timer: Timer::default(),
             write_timer: Timer::default(),
             blocked_time: None,
@@ -80,13 +106,22 @@ impl<S> ClientSocket<S> {
         }
     }
 
+    /// Lets the next reads return `input` again.
+    pub fn unread_input(&mut self, input: Bytes) {
+        if !self.unread_input.is_empty() {
+            self.unread_input = [input, take(&mut self.unread_input)].concat().into();
+        } else if !input.is_empty() {
+            self.unread_input = input;
+        }
+    }
+
     fn poll_write_timeout<T>(&mut self, context: &mut Context) -> Poll<io::Result<T>> {
         let blocked_time = *self.blocked_time.get_or_insert_with(|| {
             self.unflushed_bytes = 0;
             Instant::now()
         });
         let mut deadline = blocked_time + get_transfer_timeout(self.unflushed_bytes);
-        if *self.phase.lock() == Phase::Streaming {
+        if *self.status.phase.lock() == Phase::Streaming {
             deadline += STREAMING_TIMEOUT - SOCKET_TIMEOUT;
         }
         self.write_timer.poll_timeout(context, deadline)
@@ -100,17 +135,19 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let this = &mut *self;
-        let result = match this.unread_input.len().min(buffer.remaining()) {
-            0 => Pin::new(&mut this.stream).poll_read(context, buffer),
-            length => {
-                buffer.put_slice(&this.unread_input.split_to(length));
-                Poll::Ready(Ok(()))
-            }
+        let mut input = take(&mut this.unread_input);
+        let is_new_input = input.is_empty();
+        let result = if is_new_input {
+            Pin::new(&mut this.stream).poll_read(context, buffer)
+        } else {
+            buffer.put_slice(&input.split_to(input.len().min(buffer.remaining())));
+            this.unread_input(input);
+            Poll::Ready(Ok(()))
         };
-        let mut phase = this.phase.lock();
+        let mut phase = this.status.phase.lock();
         if result.is_ready() {
             // No pool counts the buffer of incomplete headers, which grows with each further read.
-            if matches!(*phase, Phase::ReadingHeaders(_)) && is_memory_exhausted() {
+            if is_new_input && matches!(*phase, Phase::ReadingHeaders(_)) && is_memory_exhausted() {
                 return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
             }
             this.last_transfer_time = Instant::now();
@@ -143,7 +180,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        if std::mem::take(&mut self.must_yield) {
+        self.status.has_unflushed_output.store(true, Relaxed);
+        if take(&mut self.must_yield) {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -154,11 +192,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
             free_bytes -= bounded_slice.len();
         }
         let bounded_slices = &bounded_slices[..slices.len().min(8)];
-        let result = match bounded_slices {
-            [bytes] => Pin::new(&mut self.stream).poll_write(context, bytes),
-            _ => Pin::new(&mut self.stream).poll_write_vectored(context, bounded_slices),
-        };
-        match result? {
+        match Pin::new(&mut self.stream).poll_write_vectored(context, bounded_slices)? {
             Poll::Ready(byte_count) => {
                 self.unflushed_bytes += byte_count;
                 self.last_transfer_time = Instant::now();
@@ -177,20 +211,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
         if Pin::new(&mut self.stream).poll_flush(context)?.is_pending() {
             return self.poll_write_timeout(context);
         }
+        self.status.has_unflushed_output.store(false, Relaxed);
         self.blocked_time = None;
         self.unflushed_bytes = 0;
         Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        let phase = *self.phase.lock();
+        let phase = *self.status.phase.lock();
         if !matches!(phase, Phase::Lingering { .. }) {
             if Pin::new(&mut self.stream).poll_shutdown(context)?.is_pending() {
                 return self.poll_write_timeout(context);
             }
             if phase == Phase::Refused {
                 self.last_transfer_time = Instant::now();
-                *self.phase.lock() =
+                *self.status.phase.lock() =
                     Phase::Lingering { start_time: self.last_transfer_time, byte_count: 0 };
             }
         }
@@ -199,9 +234,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
 }
 
 impl<S: AsyncRead + Unpin> ClientSocket<S> {
+    /// Never completes once the client has sent a further request, which stays unread.
+    pub async fn wait_for_disconnection(&mut self) {
+        if self.unread_input.is_empty() {
+            let Ok(byte) = self.stream.read_u8().await else { return };
+            self.unread_input = vec![byte].into();
+        }
+        pending().await
+    }
+
     /// In `Phase::Lingering`, reads until the client closes the connection, pauses or is too slow.
     fn poll_discard_input(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        let Phase::Lingering { start_time, byte_count } = *self.phase.lock() else {
+        let Phase::Lingering { start_time, byte_count } = *self.status.phase.lock() else {
             return Poll::Ready(Ok(()));
         };
         let min_time = Duration::from_secs_f64(byte_count as f64 / MAX_DISCARDED_BYTES_PER_SECOND);
@@ -219,7 +263,7 @@ impl<S: AsyncRead + Unpin> ClientSocket<S> {
             return Poll::Ready(Ok(()));
         }
         self.last_transfer_time = Instant::now();
-        *self.phase.lock() =
+        *self.status.phase.lock() =
             Phase::Lingering { start_time, byte_count: byte_count + buffer.filled().len() };
         context.waker().wake_by_ref();
         Poll::Pending
@@ -228,7 +272,7 @@ impl<S: AsyncRead + Unpin> ClientSocket<S> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+    use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
     use tokio::time::{sleep, timeout};
 
     use super::*;
@@ -238,7 +282,13 @@ mod tests {
         buffer_bytes: usize,
     ) -> (ClientSocket<DuplexStream>, DuplexStream) {
         let (server, client) = duplex(buffer_bytes);
-        (ClientSocket::new(server, Arc::new(Mutex::new(phase))), client)
+        (
+            ClientSocket::new(
+                server,
+                Arc::new(SocketStatus { phase: phase.into(), ..Default::default() }),
+            ),
+            client,
+        )
     }
 
     #[tokio::test(start_paused = true)]

@@ -145,7 +145,6 @@ async fn handle_request(
     request: HttpRequest,
 ) -> Response {
     let start_time = Instant::now();
-    flotilla_runtime::experiment::REQUEST_COUNT.0.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
     let (parts, body) = request.into_parts();
     let has_origin = parts.headers.contains_key(header::ORIGIN);
     let mut body = SqlBody::new(body);

@@ -90,7 +90,6 @@ impl Engine {
                 .map_err(|discarded| (Box::new(request), discarded))
             };
             let run = async {
-                flotilla_runtime::experiment::JOB_KEY.set(Some(database.pool_key as usize));
                 match has_low_priority {
                     true => self.runtime.run_blocking_with_low_priority(run).await,
                     false => self.runtime.run_blocking(run).await,

@@ -51,8 +51,8 @@ impl ForegroundPool {
     pub fn spawn_task(&self, future: BoxFuture<'static, ()>) {
         let scheduler = self.0.clone();
         let schedule = move |runnable| scheduler.submit_work(Work::Task(runnable));
-        let builder = async_task::Builder::new().metadata((AtomicUsize::new(NO_SLOT), (std::ptr::from_ref(&*future).addr(), size_of_val(&*future))));
-let (runnable, task) = builder.spawn(|_| future, schedule);
+        let builder = async_task::Builder::new().metadata(AtomicUsize::new(NO_SLOT));
+        let (runnable, task) = builder.spawn(|_| future, schedule);
         task.detach();
         runnable.schedule();
     }

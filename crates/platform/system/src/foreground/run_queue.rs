@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use flotilla_runtime::experiment::is_on;
 
 /// Tasks precede jobs, so that an overload queues behind the engine's admission, which knows the databases,
 /// and not in the sockets. Jobs keep this share, so that refusals cannot take the whole processor.
@@ -25,7 +24,7 @@ pub enum JobPriority {
 
 pub enum Work {
     /// The metadata is the index of the slot in which it last ran.
-    Task(async_task::Runnable<(AtomicUsize, (usize, usize))>),
+    Task(async_task::Runnable<AtomicUsize>),
     Job(Box<dyn FnOnce() + Send>, JobPriority),
 }
 
@@ -36,12 +35,12 @@ impl Work {
 
     pub fn get_last_slot(&self) -> Option<usize> {
         let Self::Task(task) = self else { return None };
-        Some(task.metadata().0.load(Relaxed)).filter(|index| *index != NO_SLOT)
+        Some(task.metadata().load(Relaxed)).filter(|index| *index != NO_SLOT)
     }
 
     pub fn set_last_slot(&self, index: usize) {
         if let Self::Task(task) = self {
-            task.metadata().0.store(index, Relaxed);
+            task.metadata().store(index, Relaxed);
         }
     }
 }
@@ -71,7 +70,6 @@ pub struct RunQueue {
     overtaking_count: u32,
     /// The jobs that have run while the first job of low priority has waited.
     overtaking_job_count: u32,
-    job_run_length: u32,
 }
 
 impl RunQueue {
@@ -96,26 +94,11 @@ impl RunQueue {
     pub fn pop_work(&mut self, allows_jobs: bool, now: Duration) -> Option<(Work, Duration)> {
         let task_count = self.entries[WorkClass::Task as usize].len();
         let has_job = allows_jobs && self.get_length() > task_count;
-        let selects_job = has_job && (task_count == 0 || self.overtaking_count >= MAX_TASKS_PER_JOB || is_on('j') && self.job_run_length % 8 != 0);
-        self.job_run_length = if selects_job { self.job_run_length + 1 } else { 0 };
+        let selects_job =
+            has_job && (task_count == 0 || self.overtaking_count >= MAX_TASKS_PER_JOB);
         self.overtaking_count = if has_job && !selects_job { self.overtaking_count + 1 } else { 0 };
         let class = if selects_job { self.select_job_class(now) } else { WorkClass::Task };
-        let entry = self.pop_class(class);
-        if is_on('n') {
-            let get_address = |work: &Work| match work {
-                Work::Task(task) => (std::ptr::from_ref(task.metadata()).addr(), 64),
-                Work::Job(job, _) => (std::ptr::from_ref(&**job).addr(), size_of_val(&**job)),
-            };
-            let mut entries = self.entries[class as usize].iter().map(|(work, _)| work);
-            let (address, length) = match entries.next() {
-                Some(Work::Task(task)) => task.metadata().1,
-                work => work.map(get_address).unwrap_or_default(),
-            };
-            flotilla_runtime::prefetch_bytes(address, length);
-            let (address, length) = entries.next().map(get_address).unwrap_or_default();
-            flotilla_runtime::prefetch_bytes(address, length);
-        }
-        entry
+        self.pop_class(class)
     }
 
     pub fn pop_class(&mut self, class: WorkClass) -> Option<(Work, Duration)> {
@@ -143,7 +126,7 @@ pub(super) mod tests {
     use super::*;
 
     pub fn create_task() -> Work {
-        let builder = async_task::Builder::new().metadata((AtomicUsize::new(NO_SLOT), (0, 0)));
+        let builder = async_task::Builder::new().metadata(AtomicUsize::new(NO_SLOT));
         Work::Task(builder.spawn(|_| async {}, drop).0)
     }
 

@@ -376,7 +376,12 @@ impl Scheduler {
     }
 
     /// Counts the job of `thread_id` as surplus from `start_time`, or no longer.
-    fn set_surplus_job(&self, state: &mut State, thread_id: ThreadId, start_time: Option<Duration>) {
+    fn set_surplus_job(
+        &self,
+        state: &mut State,
+        thread_id: ThreadId,
+        start_time: Option<Duration>,
+    ) {
         state.surplus_jobs.retain(|(id, _)| *id != thread_id);
         state.surplus_jobs.extend(start_time.map(|time| (thread_id, time)));
         self.publish_surplus_jobs(state);
@@ -403,11 +408,12 @@ impl Scheduler {
         let preferred_indexes = [default_index.load(Relaxed), SLOT_INDEX.get()];
         let mut indexes = preferred_indexes.into_iter().chain(0..slots.len());
         let is_free = |slot: &Slot| !slot.is_active.load(Relaxed);
-let Some(index) = indexes.find(|index| slots.get(*index).is_some_and(is_free)) else {
+        let Some(index) = indexes.find(|index| slots.get(*index).is_some_and(is_free)) else {
             return false;
         };
         let owner = Some(get_thread_id());
-        *slots[index].activity.lock() = Activity { owner, start_time: now, is_job, ..Default::default() };
+        *slots[index].activity.lock() =
+            Activity { owner, start_time: now, is_job, ..Default::default() };
         slots[index].is_active.store(true, Relaxed);
         self.summary.active_slot_count.fetch_add(1, SeqCst);
         default_index.store(index, Relaxed);
@@ -427,7 +433,11 @@ let Some(index) = indexes.find(|index| slots.get(*index).is_some_and(is_free)) e
         self.slots.update_lock_chain(activity, false);
         self.slots.all[index].is_active.store(false, Relaxed);
         self.summary.active_slot_count.fetch_sub(1, SeqCst);
-        activity.next_work.take().into_iter().for_each(|work| self.slots.push_work(work, index, now));
+        activity
+            .next_work
+            .take()
+            .into_iter()
+            .for_each(|work| self.slots.push_work(work, index, now));
     }
 
     /// Runs the I/O driver and its timers. If `is_blocking`, it returns only once there is work.

@@ -88,22 +88,15 @@ impl Slots {
         let (work, queue) = (next_work?, &self.all[index].queue);
         let queue_times = WorkClass::ALL.map(|class| queue.get_oldest_time(class));
         let mut wait_times = queue_times.into_iter().chain([poll_time]).flatten();
-        use flotilla_runtime::experiment::{is_on, JOB_KEY};
-        let is_staged = !activity.is_in_lock_chain && match work.is_job() {
-            true => is_on('b') && queue.has_work(true),
-            false => is_on('j') && !activity.has_passed_lock && queue_times[1..].iter().any(Option::is_some),
-        };
-        let key = JOB_KEY.take().filter(|_| is_on('d') && work.is_job());
-        if !is_staged && (!work.is_job()
+        if !work.is_job()
             || allows_jobs
                 && (activity.is_in_lock_chain
-                    || wait_times.all(|time| now < time + MAX_BYPASSED_DELAY)))
+                    || wait_times.all(|time| now < time + MAX_BYPASSED_DELAY))
         {
             return Some(work);
         }
         self.update_lock_chain(activity, false);
-        let key_index = key.map(|key| key % self.all.len()).filter(|index| self.all[*index].is_active.load(Relaxed));
-        self.push_work(work, key_index.unwrap_or(index), now);
+        self.push_work(work, index, now);
         None
     }
 
@@ -153,7 +146,8 @@ impl Slots {
         // The longest wait in `own_queue`, among the classes up to the current one.
         let mut own_delay = None;
         for class in WorkClass::list_allowed(allows_jobs) {
-            let get_delay = |queue: &SharedQueue| Some(now.saturating_sub(queue.get_oldest_time(class)?));
+            let get_delay =
+                |queue: &SharedQueue| Some(now.saturating_sub(queue.get_oldest_time(class)?));
             own_delay = own_delay.max(get_delay(own_queue));
             let delays = self.get_queues().filter_map(|queue| Some((get_delay(queue)?, queue)));
             let Some((delay, queue)) = delays.max_by_key(|(delay, _)| *delay) else { continue };
@@ -191,9 +185,11 @@ mod tests {
     fn count_bypasses(task_count: usize, delay: Duration, other_chain_count: usize) -> usize {
         let (slots, now) = (Slots::new(2 * SLOTS_PER_LOCK_CHAIN), START_TIME + delay);
         slots.push_work(create_task(), 0, START_TIME);
-        (0..other_chain_count).for_each(|_| slots.update_lock_chain(&mut Activity::default(), true));
+        (0..other_chain_count)
+            .for_each(|_| slots.update_lock_chain(&mut Activity::default(), true));
         let mut activity = Activity { is_job: true, ..Default::default() };
-        let queued_count = (0..task_count).filter_map(|_| activity.defer_work(create_task())).count();
+        let queued_count =
+            (0..task_count).filter_map(|_| activity.defer_work(create_task())).count();
         assert_eq!(queued_count, task_count - 1);
         assert!(slots.finish_work(0, &mut activity, true, None, now).is_some());
         activity.is_job = false;
@@ -246,7 +242,8 @@ mod tests {
 
     #[test]
     fn mean_delay_approaches_the_wait() {
-        let (slots, delay, mut state) = (Slots::new(2), Duration::from_millis(10), PopState::default());
+        let (slots, delay, mut state) =
+            (Slots::new(2), Duration::from_millis(10), PopState::default());
         (0..2000).for_each(|_| slots.push_work(create_task(), 0, START_TIME));
         while slots.pop_work(0, &mut state, true, START_TIME + delay).is_some() {}
         assert!((delay.mul_f64(0.99)..=delay).contains(&slots.get_mean_delay()));

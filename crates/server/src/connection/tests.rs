@@ -1,0 +1,197 @@
+//! Checks that a client cannot tell which of the two implementations of HTTP has served it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::http::header::{CONNECTION, CONTENT_LENGTH};
+use axum::response::Response;
+use flotilla_runtime::CancellationToken;
+use futures::{StreamExt, stream};
+use proptest::prelude::*;
+use proptest::sample::select;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::time::sleep;
+
+use super::http::HttpService;
+use super::socket::{ClientSocket, SocketStatus};
+
+const PIPELINE: &str = "POST /v2/pipeline HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}";
+const STEP: Duration = Duration::from_millis(1);
+
+/// Responds with the request, after a wait. The path selects a large or a streamed response.
+async fn echo_request(request: Request) -> Response {
+    let (mut parts, body) = request.into_parts();
+    let body = to_bytes(body, usize::MAX).await.ok();
+    sleep(STEP).await;
+    let _ = [CONTENT_LENGTH, CONNECTION].map(|name| parts.headers.remove(name));
+    let mut headers: Vec<_> = parts.headers.iter().map(|header| format!("{header:?}")).collect();
+    headers.sort();
+    let text = format!("{} {} {:?} {headers:?} {body:?}", parts.method, parts.uri, parts.version);
+    Response::new(match parts.uri.path() {
+        "/large/pipeline" => text.repeat(2000).into(),
+        "/stream" => Body::from_stream(stream::iter([text.clone(), text]).then(async |chunk| {
+            sleep(STEP).await;
+            std::io::Result::Ok(chunk)
+        })),
+        _ => text.into(),
+    })
+}
+
+/// Returns the output for `pieces`, without dates, and how many requests have bypassed hyper.
+async fn exchange_pieces(pieces: &[Vec<u8>], uses_only_hyper: bool) -> (String, usize) {
+    let (token, bypass_count) = (CancellationToken::new(), AtomicUsize::new(0));
+    let service = HttpService {
+        handle_request: |request: Request| {
+            let has_bypassed = request.headers().is_empty() && request.method() == "POST";
+            bypass_count.fetch_add(has_bypassed.into(), Relaxed);
+            echo_request(request)
+        },
+        is_fenced: &|| false,
+        stop_accepting: &token,
+        close_idle: &token,
+    };
+    let (server, client) = duplex(4096);
+    let serve = async {
+        if !uses_only_hyper {
+            return drop(service.serve_stream(server).await);
+        }
+        let status = Arc::new(SocketStatus::default());
+        let mut socket = ClientSocket::new(server, status.clone());
+        // A socket that is not idle at first stays with hyper until a request has arrived.
+        while let Ok(byte) = socket.read_u8().await {
+            socket.unread_input(vec![byte].into());
+            let Ok(Some(idle_socket)) = service.serve_with_hyper(socket, &status).await else {
+                break;
+            };
+            socket = idle_socket;
+        }
+    };
+    let ((), output) = tokio::join!(serve, run_client(client, pieces));
+    let lines = output.split_inclusive("\r\n").filter(|line| !line.starts_with("date: "));
+    (lines.collect(), bypass_count.into_inner())
+}
+
+async fn run_client(client: DuplexStream, pieces: &[Vec<u8>]) -> String {
+    let ((mut input, mut output), mut text) = (tokio::io::split(client), String::new());
+    let send_pieces = async {
+        for piece in pieces {
+            drop(output.write_all(piece).await);
+            sleep(100 * STEP).await;
+        }
+        drop(output.shutdown().await);
+    };
+    tokio::join!(send_pieces, input.read_to_string(&mut text)).1.unwrap();
+    text
+}
+
+fn generate_request() -> impl Strategy<Value = String> {
+    let line = prop_oneof![
+        4 => select(&["POST /v2/pipeline HTTP/1.1", "POST /large/pipeline HTTP/1.1"][..]),
+        1 => select(&[
+            "POST /v2/pipeline HTTP/1.0",
+            "POST /?/pipeline HTTP/1.1",
+            "POST http://host/pipeline HTTP/1.1",
+            "POST /<a>/pipeline HTTP/1.1",
+            "\r\nPOST /pipeline HTTP/1.1",
+            "HEAD /pipeline HTTP/1.1",
+            "GET /stream HTTP/1.1",
+        ][..]),
+    ];
+    let header = prop_oneof![
+        6 => select(&["Host: a", "X-A:  b ", "x-a: é", "x-b:", "Connection: Keep-Alive"][..]),
+        1 => select(&[
+            "Connection: close",
+            "Content-Length: 12",
+            "Content-Length: +12",
+            "Content-Length: 2",
+            "Content-Length:",
+            "Transfer-Encoding: chunked",
+            "Expect: 100-continue",
+            "Upgrade: websocket",
+            " folded",
+            "a b: c",
+        ][..]),
+    ];
+    (line, prop::collection::vec(header, 0..4), prop::bool::weighted(0.9)).prop_map(
+        |(line, mut headers, has_length)| {
+            headers.extend(has_length.then_some("Content-Length: 12"));
+            [&[line], &headers[..], &["", "2\r\n{}\r\n0\r\n\r\n"]].concat().join("\r\n")
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(crate::build_proptest_config(512))]
+
+    #[test]
+    fn responses_equal_those_of_hyper(
+        requests in prop::collection::vec((generate_request(), prop::option::weighted(0.3, any::<prop::sample::Index>())), 1..5),
+    ) {
+        // A piece ends with its request, or else inside it, and then the rest precedes the next request.
+        let mut pieces = vec![Vec::new()];
+        for (request, split) in requests {
+            let (start, rest) = request.as_bytes().split_at(split.map_or(request.len(), |split| split.index(request.len())));
+            pieces.last_mut().unwrap().extend(start);
+            pieces.push(rest.to_vec());
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+        let [actual, expected] = [false, true].map(|uses_only_hyper| runtime.block_on(exchange_pieces(&pieces, uses_only_hyper)).0);
+        prop_assert!(actual == expected, "{actual:.400} differs from {expected:.400}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_returns_from_hyper_after_each_complete_response() {
+    let large_request = "GET /large/pipeline HTTP/1.1\r\n\r\n";
+    let (start, rest) = PIPELINE.split_at(10);
+    let (two_requests, early_start) = (PIPELINE.repeat(2), format!("{large_request}{start}"));
+    for (pieces, response_count, expected_text) in [
+        (&[large_request][..], 1, "GET /large/pipeline HTTP/1.1 [] Some(b\"\")".repeat(2000)),
+        (&["GET /stream HTTP/1.1\r\n\r\n"], 1, "\r\n0\r\n\r\n".to_owned()),
+        (&[start, rest], 1, String::new()),
+        (&[&two_requests], 2, String::new()),
+        (&[&early_start, rest], 2, String::new()),
+    ] {
+        let pieces: Vec<_> =
+            [&[PIPELINE], pieces, &[PIPELINE]].concat().into_iter().map(Vec::from).collect();
+        let (output, bypass_count) = exchange_pieces(&pieces, false).await;
+        assert_eq!(
+            (output.matches("HTTP/1.1 200 OK").count(), bypass_count),
+            (response_count + 2, 2)
+        );
+        assert!(output.contains(&expected_text));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_pipeline_is_dropped_by_a_disconnection_but_not_by_the_next_request() {
+    let token = CancellationToken::new();
+    let handle_request = echo_request;
+    let service = HttpService {
+        handle_request,
+        is_fenced: &|| false,
+        stop_accepting: &token,
+        close_idle: &token,
+    };
+    for (next_request, expected_count) in [("", 0), (PIPELINE, 2)] {
+        let (server, mut client) = duplex(4096);
+        let run_client = async {
+            client.write_all(PIPELINE.as_bytes()).await.unwrap();
+            tokio::task::yield_now().await;
+            client.write_all(next_request.as_bytes()).await.unwrap();
+            sleep(10 * STEP * expected_count).await;
+            client.shutdown().await.unwrap();
+            let mut output = String::new();
+            client.read_to_string(&mut output).await.unwrap();
+            output.matches("200 OK").count()
+        };
+        assert_eq!(
+            tokio::join!(service.serve_stream(server), run_client).1,
+            expected_count as usize
+        );
+    }
+}
