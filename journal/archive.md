@@ -57,7 +57,13 @@ One run, with a debug build on a machine whose load average was about 100, and t
 | `flotilla restore`, for 1.9 GiB | 4.1 s |
 | From the start of three nodes to a list of all databases | 1.0 s |
 
-100,000 databases were not measured, nor the effect on the commit latency.
+With a release build, one node on five pinned cores of a busy machine, and the standard load, each once:
+
+| `flotilla-load` | Result |
+|---|---|
+| `standard`, 50 s, without a history, and with history and archive | Commit p99 13.31 and 13.22 ms, for 321 and 345 µs of CPU a commit |
+| The same on links of 60 MB/s to each store | 18.37 and 18.43 ms; p99.9 25.4 and 27.1 ms |
+| `bucket-loss`, with 20,000 databases of 2.0 GB and a retention of one minute | At most 6.0 s old. Restored after 3.3 s, and every database had answered after 6.0 s |
 
 ## A fork and its deleted parent
 

@@ -80,6 +80,9 @@ Restores in place through HTTP, on two nodes with a debug build and the test sto
 | 10 MB, at four ages of up to 40 s | 0.34, 0.46, 0.62 and 1.48 s | 0.60 s |
 | 1 GB, at two ages | 8.7 and 9.6 s | 7.7 s |
 
+`flotilla-load restores`, with a release build on four pinned cores beside the standard load, took 0.45-0.59 s for 10 MB at five ages of up to 45 s, and 4.5-5.4 s for 1 GB at three.
+The other databases' p99 during those restores was 13.0 and 13.9 ms.
+
 In the simulator's `long-history`, each of 50 exports from over 1,500 steps takes less than 1 s.
 
 ## Blobs of replaced log buckets
@@ -102,6 +105,9 @@ It does not read the layers that only a record names, such as those of an import
 
 The first simulator check compared a restore with the same client's earlier exports, so a wrong export would have passed. Now `check_earlier_state` also reads restored and recovered copies of the checked workload's databases:
 each must be a prefix of the list, with every entry that any client had received before the time, and with no write that was sent after it. The random fault tests on processes end with the same check.
+
+Seed 11160 of `restores-under-faults`, which was overloaded for 200 s on an earlier build, passes, and seeds 10,000-12,999 had no such failure. Its cause is unknown.
+Seed 12670 failed because the scenario's client took a statement timeout after a long jump of the clock for a wrong answer. It now repeats that query.
 
 ## Text encoding
 
