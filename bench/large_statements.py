@@ -6,24 +6,19 @@ standard latency, and keeps about five times MEGABYTES in memory.
 
 import argparse
 import csv
-import json
 import math
-import socket
 import sqlite3
 import subprocess
 import tempfile
 import time
-import urllib.request
-from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
-from typing import Any
 
-TOKEN = "large-statements-admin-token"
+from local_cluster import TOKEN, run_cluster, send_request
+
 ROW_BYTES = 273
 ROWS_PER_INSERT = 400_000
-START_TIMEOUT_S = 30
-REQUEST_TIMEOUT_S = 1800
 NEIGHBOR_WORKLOAD = ["--databases", "2000", "--active", "2000", "--import-concurrency", "0"]
 NEIGHBOR_START_DELAY_S = 5
 NEIGHBOR_WARM_UP_S = 3
@@ -44,39 +39,6 @@ SCRIPTS = {
 
 # The Unix times at which each script began and ended.
 Intervals = dict[str, tuple[float, float]]
-
-
-def find_free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
-def send_request(url: str, body: object = None) -> Any:
-    data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(url, data, {"Authorization": f"Bearer {TOKEN}"})
-    with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
-        return json.loads(response.read()) if data else None
-
-
-@contextmanager
-def run_process(arguments: list[str], environment: dict[str, str]) -> Iterator[int]:
-    with subprocess.Popen(arguments, env=environment, stdout=subprocess.DEVNULL) as process:
-        try:
-            yield process.pid
-        finally:
-            process.kill()
-
-
-def wait_until_healthy(url: str) -> None:
-    deadline = time.monotonic() + START_TIMEOUT_S
-    while True:
-        try:
-            send_request(f"{url}/health")
-            return
-        except OSError:
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.1)
 
 
 def fill_table(execute: Callable[[str], object], row_count: int) -> None:
@@ -116,7 +78,8 @@ def time_beside_neighbors(
         commits = [row for row in csv.DictReader(file) if row["class"] == "Commit"]
     last_end = max(end for _, end in intervals.values())
     for name, (start, end) in {**intervals, "Afterward": (last_end, math.inf)}.items():
-        rows = [row for row in commits if start <= start_time + int(row["scheduled_us"]) / 1e6 < end]
+        start_us, end_us = (start - start_time) * 1e6, (end - start_time) * 1e6
+        rows = [row for row in commits if start_us <= int(row["scheduled_us"]) < end_us]
         if latencies := sorted(int(row["latency_us"]) / 1000 for row in rows):
             failed_count = sum(row["outcome"] != "Success" for row in rows)
             print(
@@ -127,31 +90,14 @@ def time_beside_neighbors(
 
 
 def time_node(options: argparse.Namespace, directory: str, row_count: int) -> Intervals:
-    store, client, peer = (find_free_address() for _ in range(3))
-    environment = {
-        "AWS_ENDPOINT_URL": f"http://{store}",
-        "AWS_REGION": "local",
-        "AWS_ACCESS_KEY_ID": "test",
-        "AWS_SECRET_ACCESS_KEY": "test",
-        "FLOTILLA_ADMIN_TOKEN": TOKEN,
-        "RUST_LOG": "warn",
-    }
-    binary, url = str(options.binary), f"http://{client}"
-    node_arguments = [binary, "node", "--store", "s3://flotilla/large", "--cache-dir", directory]
-    node_arguments += ["--listen", client, "--peer-listen", peer, *options.node_flags.split()]
+    with run_cluster(options.binary, directory, 1, options.node_flags) as [(url, node_id)]:
 
-    def execute(sql: str) -> None:
-        body = {"requests": [{"type": "sequence", "sql": sql}, {"type": "close"}]}
-        result = send_request(f"{url}/db/app/v2/pipeline", body)["results"][0]
-        if result["type"] != "ok":
-            raise RuntimeError(f"{sql}: {result}")
+        def execute(sql: str) -> None:
+            body = {"requests": [{"type": "sequence", "sql": sql}, {"type": "close"}]}
+            result = send_request(f"{url}/db/app/v2/pipeline", body)["results"][0]
+            if result["type"] != "ok":
+                raise RuntimeError(f"{sql}: {result}")
 
-    with (
-        run_process([binary, "test-store", "--listen", store], {}),
-        run_process(node_arguments, environment) as node_id,
-    ):
-        wait_until_healthy(url)
-        send_request(f"{url}/v1/namespaces/app/create", {})
         fill_table(execute, row_count)
         if options.neighbor_seconds:
             intervals = time_beside_neighbors(execute, options, url, directory)
