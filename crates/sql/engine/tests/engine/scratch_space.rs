@@ -19,6 +19,7 @@ const MIB: usize = 1 << 20;
 const FILL_TABLE: &str = "INSERT INTO items SELECT format('%0500d', value * 7919 % 24000) FROM generate_series(1, 24000)";
 const UPDATE_TABLE: &str = "UPDATE items SET value = 'x' || substr(value, 2)";
 const COUNT_UPDATED: &str = "SELECT count(*) FROM items WHERE value GLOB 'x*'";
+const INSERT_LARGE_ROW: &str = "INSERT INTO items VALUES (zeroblob(10000))";
 
 #[derive(Default)]
 struct Faults {
@@ -156,7 +157,7 @@ fn complete_rollback_reads_only_the_first_page_and_a_drop_reads_none() {
     for rolls_back_by_drop in [false, true] {
         let Fixture { mut client, space, .. } = create_filled_fixture();
         // The commit leaves page 1 in a scratch file, and so the connection without a copy of it.
-        client.send_statements(&[FILL_TABLE, "BEGIN", UPDATE_TABLE]);
+        client.send_statements(&[FILL_TABLE, "BEGIN", UPDATE_TABLE, INSERT_LARGE_ROW]);
         let read_count = client.count_page_reads(|client| match rolls_back_by_drop {
             true => client.advance_clock_until(|| space.get_used_bytes() == 0),
             false => drop(client.execute("ROLLBACK")),
