@@ -14,6 +14,7 @@ use flotilla_pages::{Layer, Layers, Page, PageError, ReadHistory, Version, Versi
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use futures::FutureExt;
+use futures::future::join_all;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::database::UnloggedCommit;
@@ -24,6 +25,8 @@ pub(crate) const MAX_CONCURRENT_PACKS: usize =
     flotilla_budget::fixed::LARGE_COMMIT_BYTES / (24 << 20);
 /// Regions with few changed pages share a pack, up to this size.
 const MIN_PACK_PAGE_BYTES: usize = 4 << 20;
+/// A layer gets the unchanged pages of its region too if they add at most this fraction.
+const MAX_UNCHANGED_DIVISOR: usize = 32;
 /// The number of pages that take about 0.5 ms to compress.
 const PAGES_PER_YIELD: usize = 128;
 
@@ -136,11 +139,9 @@ impl Shard {
                 self.context.runtime.yield_blocking();
                 let mut pages = read_pages(range.clone()).map_err(LargeCommitError::Source)?;
                 // A version that lasted through the upload would keep its pages charged after their snapshot.
-                self.add_unstored_pages(
-                    &*self.get_latest_version(name, database_id)?,
-                    range,
-                    &mut pages,
-                )?;
+                let base = self.get_latest_version(name, database_id)?;
+                self.add_unstored_pages(&base, range.clone(), &mut pages)?;
+                self.complete_region(&base, range, &mut pages)?;
                 page_bytes += pages.len() * page_size as usize;
                 pack_pages.extend((!pages.is_empty()).then_some((region, pages)));
             }
@@ -180,6 +181,30 @@ impl Shard {
                 pages.insert(page_number, page);
             }
         }
+        Ok(())
+    }
+
+    /// Adds the rest of `range` if that is small, as the interior pages are after an update of all rows. They would
+    /// keep the old layers in the cache, until compaction has downloaded and uploaded the whole region again.
+    fn complete_region(
+        &self,
+        base: &Version,
+        range: RangeInclusive<u32>,
+        pages: &mut Pages,
+    ) -> Result<(), ShardError> {
+        let unchanged_numbers = Vec::from_iter(range.filter(|number| !pages.contains_key(number)));
+        if unchanged_numbers.len() > pages.len() / MAX_UNCHANGED_DIVISOR {
+            return Ok(());
+        }
+        let read_page = |page_number| async move {
+            // These reads are no scan, so each has its own history.
+            let history = ReadHistory::default();
+            let page = self.context.page_store.read_page(base, page_number, &history).await;
+            // The old layers remain for a page that cannot be read.
+            Some((page_number, page.ok()?))
+        };
+        let reads = join_all(unchanged_numbers.into_iter().map(read_page));
+        pages.extend(self.block_while_serving(reads)?.into_iter().flatten());
         Ok(())
     }
 

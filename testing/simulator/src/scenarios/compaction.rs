@@ -345,7 +345,7 @@ async fn create_database(cluster: &Cluster, row_count: usize) -> Result<Database
     Ok(name)
 }
 
-fn list_layers(cluster: &Cluster, name: &DatabaseName) -> Vec<LayerRef> {
+pub(super) fn list_layers(cluster: &Cluster, name: &DatabaseName) -> Vec<LayerRef> {
     let manifest = cluster.read_manifest(name.get_shard(cluster.config.shard_count));
     let entries = manifest.into_iter().flat_map(|manifest| manifest.databases);
     entries.filter(|entry| entry.name == *name).flat_map(|entry| entry.layers).collect()

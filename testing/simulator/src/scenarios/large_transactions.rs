@@ -11,6 +11,7 @@ use flotilla_node::{Operation, Reply};
 use futures::future::join;
 use serde_json::{Value, json};
 
+use super::compaction::list_layers;
 use super::random_faults::{draw_cluster_config, inject_random_faults};
 use super::script::{run_script, wait_for_match};
 use crate::client::{Target, create_request};
@@ -99,6 +100,25 @@ pub async fn run_read_of_undurable_layers() -> Result<(), Failure> {
         };
         let (result, read) = join(run_script_text(cluster, &change), read).await;
         read.and(result.map_err(Failure::from))
+    })
+    .await
+}
+
+/// The update changes no interior page of the table.
+pub async fn run_update_of_all_rows() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.snapshot_period = Duration::from_secs(1);
+    add_scratch_space(&mut config, 256 << 10);
+    run_script(config, async |cluster| {
+        create_table(cluster).await?;
+        let change = format!("{}; UPDATE items SET weight = weight + 1; COMMIT", begin_round('a'));
+        run_script_text(cluster, &change).await?;
+        let _held_merges = cluster.hold_requests(0, Method::Put, "layers/");
+        sleep(Duration::from_secs(10)).await;
+        let layers = list_layers(cluster, &DATABASE.parse().expect("the name is valid"));
+        let regions = Vec::from_iter(layers.iter().map(|layer| layer.region));
+        require(regions == [0, 1, 2], || format!("the layers have the regions {regions:?}"))?;
+        read_history(cluster, "", &['a']).await.map(drop)
     })
     .await
 }

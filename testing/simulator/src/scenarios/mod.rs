@@ -121,6 +121,8 @@ pub enum Scenario {
     KilledLargeTransactions,
     /// A write transaction reads a large commit whose record is not durable.
     ReadOfUndurableLayers,
+    /// An update of all rows leaves one layer in each region, without a merge.
+    UpdateOfAllRows,
     /// H2: later uploads overtake a stalled one.
     StalledUpload,
     /// H3: a paused owner wakes up after its log was collected.
@@ -541,6 +543,7 @@ impl Scenario {
                 large_transactions::run_killed_large_transactions().await
             }
             Self::ReadOfUndurableLayers => large_transactions::run_read_of_undurable_layers().await,
+            Self::UpdateOfAllRows => large_transactions::run_update_of_all_rows().await,
             Self::LargeCommit => hazards::run_large_commit().await,
             Self::StalledUpload => hazards::run_stalled_upload().await,
             Self::PausedOwner => hazards::run_paused_owner().await,

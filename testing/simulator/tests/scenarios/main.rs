@@ -171,6 +171,11 @@ fn large_commit_is_not_shown_before_it_is_durable() {
 }
 
 #[test]
+fn update_of_all_rows_replaces_the_old_layers() {
+    assert_seeds_pass(Scenario::UpdateOfAllRows, 2);
+}
+
+#[test]
 fn idle_shard_is_merged_after_a_failed_merge() {
     assert_seeds_pass(Scenario::IdleAfterStalledMerges, 2);
 }
