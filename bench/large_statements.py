@@ -78,8 +78,7 @@ def time_beside_neighbors(
         commits = [row for row in csv.DictReader(file) if row["class"] == "Commit"]
     last_end = max(end for _, end in intervals.values())
     for name, (start, end) in {**intervals, "Afterward": (last_end, math.inf)}.items():
-        start_us, end_us = (start - start_time) * 1e6, (end - start_time) * 1e6
-        rows = [row for row in commits if start_us <= int(row["scheduled_us"]) < end_us]
+        rows = [row for row in commits if start <= int(row["scheduled_unix_us"]) / 1e6 < end]
         if latencies := sorted(int(row["latency_us"]) / 1000 for row in rows):
             failed_count = sum(row["outcome"] != "Success" for row in rows)
             print(
