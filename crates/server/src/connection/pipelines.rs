@@ -17,6 +17,8 @@ use futures::FutureExt;
 use http_body_util::BodyExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::routes::is_pipeline_path;
+
 /// The largest size that the allocator caches for each thread.
 const BUFFER_BYTES: usize = 16 << 10;
 const MAX_HEADER_COUNT: usize = 32;
@@ -36,8 +38,8 @@ pub fn parse_request(input: &Bytes) -> Option<Request> {
     let mut raw_headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
     let mut head = httparse::Request::new(&mut raw_headers);
     let httparse::Status::Complete(head_length) = head.parse(input).ok()? else { return None };
-    let path = head.path.filter(|path| path.ends_with("/pipeline"))?;
-    if head.method != Some("POST") || head.version != Some(1) {
+    let uri = Uri::from_maybe_shared(input.slice_ref(head.path?.as_bytes())).ok()?;
+    if head.method != Some("POST") || head.version != Some(1) || !is_pipeline_path(uri.path()) {
         return None;
     }
     let mut headers = HeaderMap::with_capacity(head.headers.len());
@@ -66,11 +68,12 @@ pub fn parse_request(input: &Bytes) -> Option<Request> {
     }
     let mut request = Request::new(Body::from(input.slice(head_length..)));
     *request.method_mut() = Method::POST;
-    *request.uri_mut() = Uri::from_maybe_shared(input.slice_ref(path.as_bytes())).ok()?;
+    *request.uri_mut() = uri;
     *request.headers_mut() = headers;
     Some(request)
 }
 
+/// Only for the response to a pipeline, which has at most one frame.
 pub fn encode_response(response: Response) -> impl Buf {
     let (parts, mut body) = response.into_parts();
     let frame = body.frame().now_or_never().expect("a pipeline's response is in memory");

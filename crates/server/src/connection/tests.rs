@@ -32,7 +32,7 @@ async fn echo_request(request: Request) -> Response {
     headers.sort();
     let text = format!("{} {} {:?} {headers:?} {body:?}", parts.method, parts.uri, parts.version);
     Response::new(match parts.uri.path() {
-        "/large/pipeline" => text.repeat(2000).into(),
+        "/db/large/v2/pipeline" => text.repeat(2000).into(),
         "/stream" => Body::from_stream(stream::iter([text.clone(), text]).then(async |chunk| {
             sleep(STEP).await;
             std::io::Result::Ok(chunk)
@@ -90,14 +90,15 @@ async fn run_client(client: DuplexStream, pieces: &[Vec<u8>]) -> String {
 
 fn generate_request() -> impl Strategy<Value = String> {
     let line = prop_oneof![
-        4 => select(&["POST /v2/pipeline HTTP/1.1", "POST /large/pipeline HTTP/1.1"][..]),
+        4 => select(&["POST /v2/pipeline HTTP/1.1", "POST /db/large/v2/pipeline HTTP/1.1"][..]),
         1 => select(&[
             "POST /v2/pipeline HTTP/1.0",
-            "POST /?/pipeline HTTP/1.1",
-            "POST http://host/pipeline HTTP/1.1",
-            "POST /<a>/pipeline HTTP/1.1",
-            "\r\nPOST /pipeline HTTP/1.1",
-            "HEAD /pipeline HTTP/1.1",
+            "POST /stream?/v2/pipeline HTTP/1.1",
+    "POST /v2/pipeline?a=b HTTP/1.1",
+            "POST http://host/v2/pipeline HTTP/1.1",
+            "POST /db/<a>/v2/pipeline HTTP/1.1",
+            "\r\nPOST /v2/pipeline HTTP/1.1",
+            "HEAD /v2/pipeline HTTP/1.1",
             "GET /stream HTTP/1.1",
         ][..]),
     ];
@@ -146,11 +147,11 @@ proptest! {
 
 #[tokio::test(start_paused = true)]
 async fn connection_returns_from_hyper_after_each_complete_response() {
-    let large_request = "GET /large/pipeline HTTP/1.1\r\n\r\n";
+    let large_request = "GET /db/large/v2/pipeline HTTP/1.1\r\n\r\n";
     let (start, rest) = PIPELINE.split_at(10);
     let (two_requests, early_start) = (PIPELINE.repeat(2), format!("{large_request}{start}"));
     for (pieces, response_count, expected_text) in [
-        (&[large_request][..], 1, "GET /large/pipeline HTTP/1.1 [] Some(b\"\")".repeat(2000)),
+        (&[large_request][..], 1, "GET /db/large/v2/pipeline HTTP/1.1 [] Some(b\"\")".repeat(2000)),
         (&["GET /stream HTTP/1.1\r\n\r\n"], 1, "\r\n0\r\n\r\n".to_owned()),
         (&[start, rest], 1, String::new()),
         (&[&two_requests], 2, String::new()),

@@ -21,6 +21,7 @@ use flotilla_engine::{SESSION_SEGMENT, SessionState};
 use flotilla_node::ErrorCode;
 use tower::ServiceExt;
 
+pub use self::hrana::is_pipeline_path;
 use crate::error::ApiError;
 use crate::state::ServerState;
 
@@ -47,7 +48,7 @@ pub async fn route_request(
         *request.uri_mut() = uri;
         request.extensions_mut().insert(session);
     }
-    if request.method() == Method::POST && hrana::is_pipeline_path(request.uri().path()) {
+    if request.method() == Method::POST && is_pipeline_path(request.uri().path()) {
         return hrana::handle_pipeline(state, request).await;
     }
     let audit_entry = match audit::AuditEntry::begin(&state.config, &request) {
@@ -148,10 +149,10 @@ mod tests {
     #[test]
     fn only_pipeline_paths_bypass_the_router() {
         for path in ["/v2/pipeline", "/v3/pipeline", "/db/app/v2/pipeline", "/db/v2/v3/pipeline"] {
-            assert!(hrana::is_pipeline_path(path), "{path}");
+            assert!(is_pipeline_path(path), "{path}");
         }
         for path in ["/db/v2/pipeline", "/db/a/b/v2/pipeline", "/a/v2/pipeline", "/v2/pipeline/"] {
-            assert!(!hrana::is_pipeline_path(path), "{path}");
+            assert!(!is_pipeline_path(path), "{path}");
         }
     }
 
