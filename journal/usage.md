@@ -16,7 +16,7 @@ The first three were rejected on paper. The price of the choice is that a databa
 The writes are bounded by shards and time, not by reads.
 
 The first version logged all databases at once, which made one batch. Two simulated scenarios then failed: the failure rule took each burst for a surge of the load, and so never found
-a slow node. Turns by shard still failed one seed of nine, since a node with few shards logged unevenly. The databases now take turns by their random ids.
+a slow node. Turns by shard still failed one seed of nine, since a node with few shards logged unevenly. The databases now take turns by their random ids, and the rule's count of the load leaves these records out.
 
 ## Counting once
 

@@ -50,6 +50,7 @@ SUITES = {
     "frozen-owner": ("javascript", [*NODE, "frozen-owner.test.ts"]),
     "drain": ("javascript", [*NODE, "drain.test.ts"]),
     "python-failover": ("python", [*PYTEST, "test_failover.py"]),
+    "rust-replicas": ("rust", [*CARGO_TEST, "--test", "replica"]),
     "rust-failover": ("rust", [*CARGO_TEST, "--test", "failover"]),
 }
 # A stall of 100 ms can make its requests cross a close frame, so no other suite runs beside it.

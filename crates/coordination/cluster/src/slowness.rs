@@ -52,8 +52,8 @@ struct History {
     late_samples: u8,
     /// Until this time, the processor counts as starved, which no recovery explains.
     starvation_end: Duration,
-    /// Moving averages of the log's last LSN, over 10 and 40 samples.
-    mean_lsns: [f64; 2],
+    /// Moving averages of `Sample::entry_count`, over 10 and 40 samples.
+    mean_entry_counts: [f64; 2],
 }
 
 #[derive(Clone, Copy, Default)]
@@ -63,15 +63,15 @@ struct Sample {
     /// Whether its writes wait for checkpoints, or all its peers stall too.
     has_backlog: bool,
     refused_share: f64,
-    last_lsn: u64,
+    entry_count: u64,
 }
 
 impl History {
     /// Returns whether a check is due.
     fn record_sample(&mut self, sample: Sample, now: Duration) -> bool {
         let [recent_rate, usual_rate] = [(0, 10.0), (1, 40.0)].map(|(index, sample_count)| {
-            let rate = (sample.last_lsn as f64 - self.mean_lsns[index]) / sample_count;
-            self.mean_lsns[index] += rate;
+            let rate = (sample.entry_count as f64 - self.mean_entry_counts[index]) / sample_count;
+            self.mean_entry_counts[index] += rate;
             rate
         });
         self.delayed_samples = self.delayed_samples << 1 | u8::from(sample.is_behind);
@@ -156,7 +156,7 @@ impl SlownessMonitor {
             has_backlog: self.health.store.is_backlog_awaited()
                 || peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT),
             refused_share: log.get_refused_share(),
-            last_lsn: log.get_last_lsn().0,
+            entry_count: log.count_requested_entries(),
         };
         if self.history.lock().record_sample(sample, self.runtime.get_monotonic_time()) {
             self.suspicion_signal.notify_waiters();
@@ -442,10 +442,10 @@ mod tests {
     #[test]
     fn delay_starts_a_recovery_only_together_with_a_surge() {
         let list_seconds = |rate_factor: u64, is_delayed: bool| {
-            let mut last_lsn = 0;
+            let mut entry_count = 0;
             list_recovery_seconds(|second| {
-                last_lsn += 150 * if second >= 100 { rate_factor } else { 1 };
-                Sample { is_behind: is_delayed && second >= 100, last_lsn, ..Sample::default() }
+                entry_count += 150 * if second >= 100 { rate_factor } else { 1 };
+                Sample { is_behind: is_delayed && second >= 100, entry_count, ..Sample::default() }
             })
         };
         assert_eq!([list_seconds(1, true), list_seconds(2, false)], [[0; 0]; 2]);

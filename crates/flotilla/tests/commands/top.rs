@@ -78,3 +78,20 @@ async fn cancelled_query_aborts_its_transaction() {
     assert_eq!(response["results"][2]["type"], "ok", "{response}");
     assert_eq!(client.query_integer("app", "SELECT count(*) FROM sqlite_schema").await.unwrap(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn top_and_show_count_the_timeout_of_a_provisioned_database() {
+    let harness = Harness::start(1).await;
+    let command = "db create app --statement-timeout 100ms --with-token";
+    let output = harness.run_command(command).await.expect_success();
+    let (_, token) = output.trim().split_once("\nToken: ").unwrap();
+    let tenant = harness.cluster.get_client(0).with_token(Some(token));
+    let error = tenant.execute_sql("app", &[ENDLESS_QUERY]).await.unwrap_err();
+    assert!(error.to_string().contains("100ms"), "{error}");
+    for (command, expected) in
+        [("top", "MEMORY FAILURES app 1 0"), ("db show app", "Requests 1 Errors 1")]
+    {
+        let output = harness.run_command(command).await.expect_success();
+        assert!(Vec::from_iter(output.split_whitespace()).join(" ").contains(expected), "{output}");
+    }
+}

@@ -13,8 +13,7 @@ use crate::{DatabaseLease, OwnedShards, Shard, ShardContext};
 
 /// A crash loses the usage of about this time.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
-/// The databases take turns, by the highest bits of their random ids. One burst would delay commits, and count as a
-/// surge of the load.
+/// The databases take turns, by the highest bits of their random ids. One burst would delay commits.
 const GROUP_BITS: u32 = 5;
 
 /// The usage that is in no record yet. Each of its databases exists, and its lease keeps it loaded.
@@ -52,6 +51,7 @@ impl Shard {
         let Some((name, mut totals, _lease)) = state.unlogged_usage.remove(&id) else { return };
         totals += state.get_database(&name, id).expect("a deletion logs the usage").metadata.usage;
         self.log_record(state, &name, id, Change::Usage { totals }, None);
+        self.context.log.count_periodic_entry();
     }
 }
 
