@@ -34,3 +34,16 @@ Remembering the last response on the connection fails behind a proxy that shares
 
 - Turso 0.7.2 pushes the rows that its triggers wrote, and the server's triggers write them again. The engine recognizes a push by its second statement, and refuses it. The client does not push its own triggers.
 - Both commit after the last page that arrives. So every response has a `Content-Length`, for which Turso's page ids are padded varints.
+
+## Measurements
+
+`crates/flotilla/examples/measure_replicas.rs`, with one release node on 6 cores, the standard store and `--history-retention=1m`, once each. Its replicas are arrays of pages, and not the stock clients.
+
+| A database of 1 GB | Turso | libSQL |
+|---|---|---|
+| Bootstrap, during which the node's anonymous memory stayed at 361 MiB | 3.1 s | 3.1 s |
+| 200 pulls, each after one update: pages | 2 | 2 |
+| Their median and maximum | 9.1 and 11.6 ms | 17.3 and 22.1 ms, for two requests |
+
+With the standard load on 10,000 databases for 40 s, the commit p99 was 13.41 ms alone, and 13.47 ms beside 10,000 replicas, half of each kind, that each polled one of those databases once a second.
+The 450,000 polls had no error and a p99 of 16.7 ms. The node's CPU rose from 0.46 to 1.02 cores.

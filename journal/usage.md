@@ -25,3 +25,18 @@ That happens while the request still delays a move, and stopping a shard logs th
 `Describe` and listings log what is pending and wait for it. Otherwise a crash would lower a total that a billing job has seen, and the job would take that for a reset.
 
 CPU time is the thread's clock around the blocking job, at two system calls. The wall time of statements needs none, but would bill a tenant for page fetches and for its neighbours.
+
+## Cost
+
+Release builds with and without usage and replicas, under callgrind, with 16 clients on 16 databases of one node. The counts are instructions for each request.
+
+| | Without | With |
+|---|---|---|
+| An update of 1 KB: its task and its SQL job | 101,469 | 102,849 |
+| The whole process, in runs of 29 s | 171,168 | 171,997 |
+| A read of one row: its task and its SQL job | 56,329 | 58,335 |
+
+The process needs at least 107,000 for a read, more in a slower run, so the 2,000 are up to 1.9%. About 450 of them are in the functions of this feature; the rest was not traced. Callgrind does not see the two system calls. A record takes about 11,000.
+
+`flotilla-load long-tail --local 1 --databases 2000 --active 400 --commit-rate 300 --import-concurrency 0 --tail-databases 200000 --duration 150s --node-flags "--shard-count 25 --disk-cache 1GiB --core-count 4 --history-retention=1m"`
+reads 400 idle databases a second, each of which now passes through the manifest. In one run of each build on a saturated machine, uploaded bytes for each payload byte rose from 3.16 to 3.45, and store writes for each commit stayed at 1.04.
