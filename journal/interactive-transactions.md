@@ -90,3 +90,11 @@ host took processor time from the last three runs, of which one misses the targe
 debug build. In the simulator, ten such transactions must take under 15 store round trips.
 
 The checker's rule changed with the promise. A revoked token's open transaction may get at most two more answers, 200 ms apart, and each must show its snapshot.
+
+On idle cores, one run of `bench/dependent_transactions.py` had 92.7 a second, and alone a p50 of 20.3 ms and a p99 of 25.6 ms. Three rounds of 40 Prisma transactions all succeeded, in 1.3 to 1.8 s each.
+
+## The application workload's tail
+
+Its commit p99 was once 17.8 ms against the standard workload's 13.3. Locks were not the cause: the busiest database has the same p99 as the least busy, and reads rise with commits.
+The set-up writes 180 pages for each database, and leaves over 400 MB of backlog. On one node of four cores with 2,000 databases, a run that began within 6 s of the set-up had a p99 of 524 ms in its first two seconds and 17.6 ms after five.
+One that began about 24 s after it had 14.0 ms, against 13.3 ms for the standard workload. That is one run each, of two builds, and the first was profiled.

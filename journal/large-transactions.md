@@ -18,6 +18,8 @@ A failed write leaves the pages in memory, so a node with a dead disk still runs
 request, and not only the statement: SQLite ignores some read errors, and the page may belong to an earlier commit of the same request.
 The seeded comparison with plain SQLite found one bug: a failed write damaged the previous copy of a page, which the commit then read although memory hid it.
 
+The main journal now has [only page numbers](sql-cpu.md). These options concern it and the journal of savepoints.
+
 | Option for the journal | Result |
 |---|---|
 | `journal_mode = OFF`, since a rollback only discards our overlay | Not built. Statement and savepoint rollbacks need the journal |

@@ -24,7 +24,8 @@ The engine reports a request's work to its meter, and the node adds it to the sh
 That happens while the request still delays a move, and stopping a shard logs the rest under the same lock, so a grant covers it. A response from a receipt has no meter.
 `Describe` and listings log what is pending and wait for it. Otherwise a crash would lower a total that a billing job has seen, and the job would take that for a reset.
 
-CPU time is the thread's clock around the blocking job, at two system calls. The wall time of statements needs none, but would bill a tenant for page fetches and for its neighbours.
+CPU time was first the thread's clock around the blocking job. Its two system calls had 1.8% of a saturated node's commits. Wall time needs none, but would bill a tenant for page fetches and for its neighbours.
+So only a job of under 0.5 ms counts its wall time. A longer one reads the clock at its end, and subtracts a reading that was at most 0.5 ms old at its start, as if the thread had computed since.
 
 ## Cost
 
