@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId, Work};
 use flotilla_format::{DatabaseId, DatabaseName, ReceiptKey, Restrictions};
 use flotilla_log::ConfirmationTicket;
-use flotilla_pages::{PageError, ReadHistory};
+use flotilla_pages::{PageError, ReadHistory, Version};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
 
 use super::restrictions::RateCharge;
@@ -162,12 +162,6 @@ impl Snapshot for ShardSnapshot {
     }
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
-        self.find_page(page_number).inspect(|page| self.history.record_page(page_number, page))
-    }
-}
-
-impl ShardSnapshot {
-    fn find_page(&self, page_number: u32) -> Result<Page, VolumeError> {
         let pin = self.pin.as_ref().ok_or(VolumeError::Closed)?;
         let version = &pin.get_version().ok_or_else(|| {
             if !self.shard.is_serving() {
@@ -180,9 +174,18 @@ impl ShardSnapshot {
             ))
         })?;
         let page_store = &self.context.page_store;
-        if let Some(page) = page_store.read_cached_page(version, page_number) {
-            return Ok(page);
-        }
+        let page = match page_store.read_cached_page(version, page_number) {
+            Some(page) => page,
+            None => self.fetch_page(version, page_number)?,
+        };
+        page_store.record_read(version, page_number, &page, &self.history);
+        Ok(page)
+    }
+}
+
+impl ShardSnapshot {
+    fn fetch_page(&self, version: &Version, page_number: u32) -> Result<Page, VolumeError> {
+        let page_store = &self.context.page_store;
         let volume_id = create_volume_id(&self.shard, version.database_id);
         let _page_wait = self.engine.upgrade().and_then(|engine| engine.begin_page_wait(volume_id));
         match self.context.runtime.block_on(page_store.read_page(

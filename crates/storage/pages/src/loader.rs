@@ -1,5 +1,6 @@
 //! Loads a cold database in the background, once its misses show that more of it is needed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use flotilla_store::TrafficClass;
 use parking_lot::Mutex;
 
 use crate::blocks::{BLOCK_BYTES, Block, list_blocks};
+use crate::cache::PackPosition;
 use crate::layer::get_region_layers;
 use crate::{Layer, Layers, PageStore, Version};
 
@@ -27,6 +29,8 @@ const BLOCKS_PER_ROUND: usize = 1536;
 const MIN_SEQUENTIAL_COUNT: usize = 6;
 /// A full cache keeps a block that nothing has read for 3% of its size. The window ahead of a scan is half of that.
 const WINDOW_DIVISOR: u64 = 64;
+/// The rounds that load one window at a time, so that the link stays busy beside a round's last or stalled request.
+const MAX_WINDOW_ROUNDS: usize = 4;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TransactionMisses {
@@ -45,6 +49,13 @@ impl TransactionMisses {
         self.sequential_count = if is_sequential { self.sequential_count + 1 } else { 1 };
         (self.count, self.last_region) = (self.count + 1, region);
     }
+
+    /// Returns the region that a transaction which reads in order will enter next.
+    pub fn predict_next_region(&self) -> Option<u32> {
+        let next_region =
+            self.last_region.checked_add_signed(if self.is_descending { -1 } else { 1 });
+        next_region.filter(|_| self.sequential_count >= MIN_SEQUENTIAL_COUNT)
+    }
 }
 
 /// The current series of one database's misses.
@@ -58,7 +69,9 @@ pub(crate) struct MissHistory {
     remaining_block_count: usize,
     /// Whether a scan has missed since the last round began.
     has_scan: bool,
-    is_loading: bool,
+    loader_count: usize,
+    /// Those of the running rounds.
+    loading_blocks: BTreeSet<PackPosition>,
 }
 
 impl MissHistory {
@@ -68,6 +81,22 @@ impl MissHistory {
         (self.last_miss_time, self.last_region) = (now, region);
         let excess_count = self.miss_count.saturating_sub(MIN_MISS_COUNT);
         self.remaining_block_count += (excess_count * BLOCK_COUNT_STEP).min(MAX_BLOCKS_PER_MISS);
+    }
+
+    /// Returns the class of a round of `block_count` blocks, or `None` if its loader ends.
+    fn begin_round(&mut self, block_count: usize, is_whole: bool) -> Option<TrafficClass> {
+        self.remaining_block_count = self.remaining_block_count.saturating_sub(block_count);
+        if block_count == 0 {
+            self.loader_count -= 1;
+            if self.loader_count == 0 {
+                (self.remaining_block_count, self.has_scan) = (0, false);
+            }
+            return None;
+        }
+        let class = if self.has_scan { TrafficClass::Awaited } else { TrafficClass::Deferrable };
+        // The rounds of a window all serve one scan.
+        self.has_scan &= !is_whole;
+        Some(class)
     }
 }
 
@@ -85,7 +114,9 @@ impl PageStore {
         history.record_miss(self.store.get_runtime().get_monotonic_time(), misses.last_region);
         history.is_descending = misses.is_descending;
         history.has_scan |= misses.count >= MIN_MISS_COUNT;
-        if history.remaining_block_count > 0 && !std::mem::replace(&mut history.is_loading, true) {
+        let max_loader_count = if is_whole { 1 } else { MAX_WINDOW_ROUNDS };
+        if history.remaining_block_count > 0 && history.loader_count < max_loader_count {
+            history.loader_count += 1;
             let (layers, history) = (version.layers.clone(), shared_history.clone());
             let load = self.clone().load_blocks(layers, is_whole, history);
             self.store.get_runtime().spawn(Pool::Background, load);
@@ -108,23 +139,17 @@ impl PageStore {
             // A layer's index is in its first block, and every read of its region needs it.
             let first_blocks = layers.iter().map(|layer| Block { layer: layer.clone(), index: 0 });
             let blocks = first_blocks.chain(list_blocks(&layers).filter(|block| block.index > 0));
-            let missing_blocks = blocks.filter(|block| !self.is_block_cached(block));
-            let blocks =
-                Vec::from_iter(missing_blocks.take(remaining_block_count.min(BLOCKS_PER_ROUND)));
-            let has_scan = {
-                let mut history = history.lock();
-                history.is_loading = !blocks.is_empty();
-                history.remaining_block_count = match history.is_loading {
-                    true => history.remaining_block_count - blocks.len(),
-                    false => 0,
-                };
-                std::mem::take(&mut history.has_scan)
+            let max_count = remaining_block_count.min(BLOCKS_PER_ROUND);
+            let is_new = |block: &Block| {
+                !self.is_block_cached(block)
+                    && history.lock().loading_blocks.insert(block.get_position())
             };
-            if blocks.is_empty() {
-                return;
-            }
-            let class = if has_scan { TrafficClass::Awaited } else { TrafficClass::Deferrable };
-            self.prefetch_blocks(blocks, class).await;
+            let round = Vec::from_iter(blocks.filter(is_new).take(max_count));
+            let Some(class) = history.lock().begin_round(round.len(), is_whole) else { return };
+            let positions = Vec::from_iter(round.iter().map(Block::get_position));
+            self.prefetch_blocks(round, class).await;
+            let loading_blocks = &mut history.lock().loading_blocks;
+            positions.iter().for_each(|position| _ = loading_blocks.remove(position));
         }
     }
 

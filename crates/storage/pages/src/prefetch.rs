@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use flotilla_runtime::Pool;
@@ -47,6 +47,8 @@ pub struct LoadGuard {
 #[derive(Default)]
 pub struct ReadHistory {
     misses: Mutex<Misses>,
+    /// `TransactionMisses::predict_next_region` plus 1, or else 0. Each read tests it.
+    next_region: AtomicU32,
     pub(crate) scan: ScanHistory,
 }
 
@@ -154,8 +156,33 @@ impl PageStore {
             let blocks = indexes.map(|index| Block { layer: layer.clone(), index });
             self.fetch_blocks(self.remove_cached_blocks(blocks), Awaited, None);
         }
-        misses.series.record_miss(layer.reference.region);
-        self.record_miss(version, misses.series);
+        drop(misses);
+        self.advance_series(version, layer.reference.region, history);
+    }
+
+    /// Call it with each page that a transaction reads. A scan's entry into its next region counts as a miss, since
+    /// the link would otherwise be idle until the scan has left its window.
+    pub fn record_read(
+        self: &Arc<Self>,
+        version: &Version,
+        page_number: u32,
+        page: &[u8],
+        history: &ReadHistory,
+    ) {
+        history.scan.record_page(page_number, page);
+        if let Some(region) = history.next_region.load(Ordering::Relaxed).checked_sub(1)
+            && region == version.get_region(page_number)
+        {
+            self.advance_series(version, region, history);
+        }
+    }
+
+    fn advance_series(self: &Arc<Self>, version: &Version, region: u32, history: &ReadHistory) {
+        let series = &mut history.misses.lock().series;
+        series.record_miss(region);
+        let next_region = series.predict_next_region().map_or(0, |next| next.wrapping_add(1));
+        history.next_region.store(next_region, Ordering::Relaxed);
+        self.record_miss(version, *series);
     }
 
     /// Fetches those of `blocks` that are not cached by their turn. A fetch starts only once it has a

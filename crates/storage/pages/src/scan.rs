@@ -62,10 +62,9 @@ impl ScanMisses {
     }
 }
 
-impl ReadHistory {
-    /// Call it with each page that the transaction reads.
+impl ScanHistory {
     pub fn record_page(&self, page_number: u32, page: &[u8]) {
-        let ScanHistory { interior_pages, interior_count, has_overflow_read, .. } = &self.scan;
+        let Self { interior_pages, interior_count, has_overflow_read, .. } = self;
         match BtreePage::parse(page_number, page) {
             Some(page) if page.is_leaf() => {}
             Some(_) => {
