@@ -83,14 +83,21 @@ Now only the first 32 writes of a queue have a dry run.
 | Commits a second of `aged`, of 500, in the 80 s after the node was paused for 7 s | 285-340 | 676, then 490-513 |
 | The simulator's `queue-of-cold-updates`: 1,500 updates at once | 7.8 s | 2.9-3.7 s |
 
-With that change, a run of 12 minutes held 497-504 commits a second in each minute. No whole hour has run with it. In the second build, GETs per commit were 1.59 in minutes 10-20 and 1.60 in minutes 20-30.
+With that change, a run of 12 minutes held 497-504 commits a second in each minute. A whole hour then verified 1,805,231 commits, none of which failed. It ran once, on a saturated machine, with `--history-retention 1m`:
 
-The first hour's final check took 1,050 s, most of it for the large database, whose rows the updates have scattered over its layers. The window ahead of a scan does not fix that:
-the checks of the second hour and of the 12 minutes were stopped after 18 and 11 minutes, so those two runs are not verified.
+| | Minutes 10-20 | 50-60 |
+|---|---|---|
+| Commit p99 | 52 ms | 44 ms |
+| GETs per commit | 1.69 | 1.71 |
+| CPU per commit | 1.45 ms | 1.21 ms |
+| Loads of a small database with over 3 GETs | 0.36% | 0.76% |
+| Stored over live bytes, with that history | 2.02 | 2.23 |
+
+The final checks of these hours took 950-1,050 s, at 120 GETs a second: [the scan of the large database](page-cache.md#a-scan-of-scattered-pages) fetched one page at a time.
 
 ### Deletions
 
-5,000 databases of 100 KB, idle for 150 s, of which 90% are deleted at `--history-retention 1m`: layers fell from 574 to 54 MB within 180 s with 1,024 shards, and from 580 to 55 MB with 25 shards, where the databases were in the catalog.
+5,000 databases of 100 KB, idle for 150 s, of which 90% are deleted at `--history-retention 1m`: layers fell from 574 to 54 MB within 180 s with 1,024 shards, and from 580 to 55 MB with 25 shards, where the databases were in the catalog. With zeroed free space they fell from 388 to 39 MB in 174 s.
 
 ### A deadlock
 

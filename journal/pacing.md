@@ -98,6 +98,14 @@ No commit through a surviving node failed in any. The kill comes 20 s after the 
 Bold cells are clear differences. Exact ranges and one claimant are within the noise at three nodes. Standbys gain nothing for this kill, because the restarts have
 left most blocks on every node; [standbys.md](standbys.md) has a kill without them. Paced replays buy a lower tail with a drain that is 2.5 s longer.
 
+## A step in the load
+
+When a load of 60 MB/s of records began on [a fifth of the write budget](storage-cpu.md#a-model-of-50000-commits-a-second), the budget was full within a second. The pace still followed its average of 4 s, so writes waited, which lowered the demand.
+Half of the commits of the first four seconds were refused. Later, merges took the margin of a quarter, so the budget stayed at the level at which writes begin to wait, and any stalled upload paused them.
+
+The pace now has a proportional term: up to four times the demand of the last half second, as the budget's free share falls from its usual size to zero, or as segments approach their limit. It is zero at the usual backlog, and still depends on no latency.
+No commit was refused with it, and the longest took 43 ms.
+
 ## Cancelled downloads
 
 A node that returned to a cluster of three had 97 of its 341 shards after 30 s. I had blamed the rate of 32 MB/s. But 150 moves waited for two permits with a timeout of 1 s, so each got its

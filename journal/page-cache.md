@@ -77,6 +77,22 @@ One scan of 4.35 GB through an empty cache, on a link of 200 MB/s, which needs 2
 | With the window, in descending order | 1 GiB | 36.5 s |
 | Loaded whole | 16 GiB | 29.0 s |
 
+Those runs hid that the download and the scan took turns: the window moved only at a miss, and each round waited for its last request. On a machine of 8 slower cores, 4 GB took 46.7 s for a download of 15 s.
+A scan's entry into its next region now moves the window too, and up to four rounds overlap. A scan of 1 GB with `--disk-cache 2GiB`, whose download needs 3.7 s, fell from 9.0-9.4 s to 4.8 s on a busy machine.
+
+## A scan of scattered pages
+
+An update takes its overflow pages from the free list, and a split its leaf, so an aged table is in no order of the file. The scan of the aged load's 400 MB database made 120 GETs a second, one after another, for 16 minutes.
+
+| Option | Verdict |
+|---|---|
+| Load the whole database | It exceeds the cache. One that fits is loaded already |
+| Merges that sort pages by their keys | A page's region follows from its number. Not built |
+| **Read ahead in the B-tree** | Chosen. Misses of adjacent children of an interior page fetch up to 128 further ones, with their overflow pages if the transaction reads any |
+
+The first window restarted at one leaf after cached ones and in each interior page, and the simulator's `scan-of-scattered-pages` then exceeded its 10 s. Each page still costs a block of 32 KiB.
+A scan through an index gets the index's leaves in advance, but not its rows.
+
 ## Bugs found
 
 - A range that starts past the end of a truncated object gets status 416, which was retried forever. It is now an

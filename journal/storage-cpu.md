@@ -40,24 +40,69 @@ The simulator's `nearly-full-link` with a link of 60 MB/s, for 45 s, seed 0:
 
 The last row looks free only because the simulated link lets a request queue 64 KiB at a time. On a real one, the log would wait for 2 ms behind such a chunk.
 
-## Checkpoints at 230 MB/s
+## The roofline in bytes
 
-50,000 commits a second are about 230 MB/s of payload. To reach that with less CPU, clients replaced ten rows of 4,500 random bytes in each commit, in 2,000 databases with Zipf exponent 0.8, in a closed loop. The machine was saturated.
+50,000 commits a second are 230 MB/s of payload, and leave 160 µs of eight cores for each. The bytes are those of one commit of one to five statements, with 4.6 KB of payload and 60% updates,
+after 90 s of the model below. The least time is that of the pass alone on a core of an EPYC 9005.
 
-| Clients | Payload | Layers; merges | Writes that waited for the budget |
-|---|---|---|---|
-| 96, for 30 s | 136-163 MB/s | 82-115; up to 31 MB/s | None |
-| 216, for 50 s | 280 MB/s at first, 170 at the end | 140-197; up to 68 MB/s | 60-500 a second, of 3,000-6,000 |
+| Pass | Bytes | Least µs | Measured µs | Why it stays |
+|---|---|---|---|---|
+| SQLite's nine changed pages become a version, and are freed | 37 KB | 2 | 10 | Readers and snapshots need the old ones |
+| Compare with the bases, and hash | 110 KB read | 2-7 | 8 | It makes the record 4 times smaller |
+| Compress the record | 9 KB to 6 KB | 6 | 6 | It saves as much in uploads |
+| Compress 3.4 pages for a layer | 14 KB to 9 KB | 8 | 15 | It saves more in uploads, merges and the cache |
+| Read the pages, of which about two are only on the cache disk | | 8 | 27 | Updates choose random rows of more data than memory |
+| Merge | 7 KB | 6 | 10 | A region may hold twice its pages |
+| Upload segments and layers, and write layers to the cache disk | 23 and 17 KB | 12 | 31 | Half is the kernel's TCP on loopback |
+| The rest of snapshots | | | 10 | |
+| **Sum** | 6 uploaded bytes for each of payload | **About 45** | **117** of 241 | |
 
-So checkpoints keep up with 150 MB/s, and 230 MB/s is not shown. In the second run, the payload, the layers and the merges added up to about the pace, with all 48 snapshots running. So the pace may be the limit: its margin
-of a quarter also pays for merges, and it follows the accepted writes down.
+At 50,000 a second that is 1.4 GB/s to the store and 0.85 GB/s to the cache disk, which is full after 60 s. From then on updates wait for the store. So with 60% updates the target needs a larger cache and
+a larger write budget as well as half the CPU.
 
-The demand also omits pages that change again during their snapshot. Counting them made no difference (152 and 152 MB/s, against 169 and 150, in turn), so that was not kept. Those runs were short of CPU, and the question needs a quiet machine.
+## A model of 50,000 commits a second
+
+Short runs hid most of the cost, which grows with the data and with the frequency of snapshots. A fifth of the load, the databases and the memory has the same periods as the target:
+
+```sh
+flotilla-load standard --local 1 --node-cpus 20-23 --databases 400 --active 400 --database-size 24KB --max-rows 4 --commit-rate 10000 --read-rate 0 \
+  --import-concurrency 0 --duration 100s --node-flags "--max-backlog 154MiB --memory-cache 51MiB --shard-count 205 --history-retention 1m"
+```
+
+Once each, on cores of their own beside a busy machine:
+
+| Build | Refused | p99; maximum | CPU per commit | Layers uploaded | Cache disk at 90 s |
+|---|---|---|---|---|---|
+| Before | 19,952 | 10 s as refusals count; 1.4 s | 285 µs | 13.8 GB | 3.1 GB |
+| With the first four changes below | 0 | 18.4; 43 ms | 246 µs | 15.2 GB | 3.2 GB |
+| Also with zeroed free space | 0 | 17.5; 61 ms | 241 µs | 13.0 GB | 2.3 GB |
+
+| Change | Its own gain |
+|---|---|
+| [The pace rises with the backlog](pacing.md#a-step-in-the-load) | All of the refusals, and three pauses of 0.3-0.7 s |
+| Indexes take up to 3/8 of the memory cache from pages, instead of a fixed eighth. A layer's filter is inline, and gives an entry's position | Index reads fell from 6.1% to 1.8% of the profile |
+| Pages are compared and hashed with AVX2, without branches | Diffs fell from 2.4% to 1.4%. Alone, with cold bases, the comparison fell from 7.1 to 3.2 µs |
+| Threads exchange freed pages through a depot | The allocation of pages fell from 1.3% to under 0.2% |
+| SQLite zeroes the free space of changed pages, where replaced rows had stayed | Layers are 19% smaller and compress 22% faster. Records are 2% smaller, but 13% larger before compression |
+
+On eight cores of a quiet machine, a closed loop with Zipf exponent 0.8 and 80% inserts then reached 27,800 commits a second at 269 µs. An open loop of 28,000 with 60% updates fell to 23,000.
+On 16 cores, checkpoints kept up with 50,000 for six seconds and with 40,000 after that, at 400 MB/s of layers, and the processor was the limit.
+
+### What failed
+
+| Guess | Result |
+|---|---|
+| An LZ4 encoder of our own, which skips faster or needs longer matches | At the same size it is 0-15% faster. Twice the speed costs 18% more bytes, whose uploads cost as much |
+| Rewrites of young packs cause most merges | They are 4% of the merged bytes. The limit of twice a region's pages causes the rest |
+| 32 layers for a region instead of 16 | 5% fewer bytes of layers, and the same CPU |
+| A busy database's record is encoded by a task, after the write lock (`0fe6babb`) | One database fell from 12,300 and 10,900 commits a second to 10,100 and 9,100. That build also zeroed free space, which was not timed alone here |
 
 ## Not built
 
 - **One database handle for each request** was the plan, in place of a lock and a lookup by name for each statement. The profile bounds its gain at 0.9%: a shard has about ten loaded databases.
-- **Diffs and compression after the write lock is released.** They are a sixth of a busy database's serial time, but it saves no CPU, and a commit would have a state in which it is visible and has no record.
+- **Layers that reuse the compressed bytes of records.** Only overflow pages are logged whole, and they are 4% of the flushed pages.
+- **Diffs in layers.** They would save about a fifth of the flushed bytes, but a cold page would need several reads.
+- **No write to the cache disk of pages that nobody has read.** An update of such a page would wait for the store under its database's write lock.
 
 ## A wrong measurement
 
