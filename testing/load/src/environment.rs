@@ -108,8 +108,11 @@ impl Environment {
     pub async fn restart_with_empty_caches(&self, cluster: &Cluster) -> Result<()> {
         eprintln!("Killing all nodes and restarting them with empty caches");
         cluster.kill_all_nodes();
+        // The removal of a large cache takes seconds, and is no part of a start.
+        cluster.get_nodes().iter().try_for_each(|node| node.delete_cache())?;
         let start = std::time::Instant::now();
-        cluster.start_stopped_nodes(CacheState::Deleted).await?;
+        cluster.start_stopped_nodes(CacheState::Kept).await?;
+        cluster.wait_until_healthy().await?;
         eprintln!("The nodes were ready after {:.1?}", start.elapsed());
         self.wait_until_restored(cluster).await
     }

@@ -89,11 +89,19 @@ impl Node {
         }
     }
 
+    /// Call it while the node is stopped.
+    pub fn delete_cache(&self) -> Result<()> {
+        if self.cache_directory.exists() {
+            std::fs::remove_dir_all(&self.cache_directory)?;
+        }
+        Ok(())
+    }
+
     /// Starts the process of a stopped node, without waiting for its health check.
     pub async fn start(&self, cache_state: CacheState) -> Result<()> {
         ensure!(!self.is_started(), "node {} is already started", self.index);
-        if cache_state == CacheState::Deleted && self.cache_directory.exists() {
-            std::fs::remove_dir_all(&self.cache_directory)?;
+        if cache_state == CacheState::Deleted {
+            self.delete_cache()?;
         }
         if let Some(network) = &self.network {
             // The runtime closes the previous listener asynchronously.
