@@ -1,5 +1,7 @@
 // The local replicas of @libsql/client and @tursodatabase/sync.
 import assert from "node:assert/strict";
+import { fork } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -195,6 +197,24 @@ test("a replica with an invalid token gets an error", async () => {
   );
   await assert.rejects(openTurso(database, choosePath(), "invalid"), /AUTH_INVALID/);
 });
+
+for (const open of [openLibsql, openTurso]) {
+  test(`${open.name}: a response that breaks after a whole page changes nothing`, async () => {
+    const [database, server] = await createItems();
+    // libSQL blocks this thread during a request, so the proxy is a process.
+    const proxy = fork("breaking-proxy.ts", [database.urls[0]]);
+    after(() => proxy.kill());
+    const [url] = await once(proxy, "message");
+    const replica = await open({ ...database, urls: [url] }, choosePath());
+    await replica.pull();
+    await server.execute(
+      "INSERT INTO items (value) SELECT randomblob(4000) FROM generate_series(1, 100)",
+    );
+    await assert.rejects(replica.pull());
+    assert.deepEqual(await replica.query("SELECT count(*) FROM items"), [0]);
+    await pullAndCompare(replica, server, "the next pull");
+  });
+}
 
 // The last test, because it ends two nodes.
 test("replicas equal the server after each pull, under changes, restores, kills and moves", async () => {
