@@ -32,7 +32,7 @@ Remembering the last response on the connection fails behind a proxy that shares
 
 ## What the stock clients do
 
-- Turso 0.7.2 pushes the rows that its triggers wrote, and the server's triggers write them again. The engine recognizes a push by its second statement, and refuses it. The client does not push its own triggers.
+- Turso 0.7 pushes the rows that its triggers wrote, and the server's triggers write them again. The engine recognizes a push by its second statement, and refuses it. The client does not push its own triggers.
 - Both commit after the last page that arrives. So every response has a `Content-Length`, for which Turso's page ids are padded varints.
 
 ## Measurements

@@ -24,6 +24,8 @@ pub struct NodeConfig {
     /// clocks stopped. See `journal/fencing.md`.
     pub read_lease: Duration,
     pub segment_period: Duration,
+    /// A crash loses the usage of about this time.
+    pub usage_period: Duration,
     /// The longest time until a commit is in a snapshot.
     pub snapshot_period: Duration,
     /// How long the earlier states of a database can be restored. Zero keeps none.
@@ -58,6 +60,7 @@ impl NodeConfig {
             has_standbys: true,
             read_lease: Duration::ZERO,
             segment_period: Duration::from_secs(1),
+            usage_period: Duration::from_secs(5),
             snapshot_period: Duration::from_secs(40),
             history_retention: Duration::from_secs(24 * 3600),
             max_backlog_bytes: 768 << 20,

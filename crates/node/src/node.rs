@@ -105,6 +105,10 @@ impl Node {
         let shard_count = services.cluster.shard_count;
         let cluster = Cluster::start(cluster_services, &config.peer_address, shard_count);
         let shards = OwnedShards::start(context.clone());
+        runtime.spawn(
+            Pool::Foreground,
+            shards.clone().log_usage_periodically(context.clone(), config.usage_period),
+        );
         let archiver = services.archive.map(|backends| {
             let archive = Store::new(runtime.clone(), &backends);
             Archiver::start(

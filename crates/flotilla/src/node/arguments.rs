@@ -157,6 +157,11 @@ pub struct TuningArguments {
     #[arg(default_value_t = get_defaults().segment_period.into())]
     segment_period: DurationText,
 
+    /// Period at which usage totals are logged, which bounds the usage that a crash loses
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    #[arg(default_value_t = get_defaults().usage_period.into())]
+    usage_period: DurationText,
+
     /// Period of each shard's snapshots, which bounds what a takeover replays while they keep up
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     #[arg(default_value_t = get_defaults().snapshot_period.into())]
@@ -238,6 +243,7 @@ impl TuningArguments {
             has_standbys: !self.no_standbys,
             read_lease: self.read_lease.into(),
             segment_period: self.segment_period.into(),
+            usage_period: self.usage_period.into(),
             snapshot_period: self.snapshot_period.into(),
             history_retention: self.history_retention.into(),
             request_timeout: self.request_timeout.into(),

@@ -61,8 +61,6 @@ impl OwnedShards {
         // It takes every shard's lock, which a thread of a low priority could hold for long.
         shards.context.runtime.spawn(Pool::Foreground, shards.clone().schedule_snapshots());
         shards.context.runtime.spawn(Pool::Foreground, shards.clone().evict_idle_databases());
-        let usage_task = shards.clone().log_usage_periodically(shards.context.clone());
-        shards.context.runtime.spawn(Pool::Foreground, usage_task);
         shards
     }
 

@@ -11,8 +11,6 @@ use futures::future::join;
 use crate::shard::ShardState;
 use crate::{DatabaseLease, OwnedShards, Shard, ShardContext};
 
-/// A crash loses the usage of about this time.
-const LOG_INTERVAL: Duration = Duration::from_secs(5);
 /// The databases take turns, by the highest bits of their random ids. One burst would delay commits.
 const GROUP_BITS: u32 = 5;
 
@@ -64,11 +62,15 @@ impl OwnedShards {
         }
     }
 
-    pub(crate) async fn log_usage_periodically(self: Arc<Self>, context: Arc<ShardContext>) {
+    pub async fn log_usage_periodically(
+        self: Arc<Self>,
+        context: Arc<ShardContext>,
+        period: Duration,
+    ) {
         for group in (0..1 << GROUP_BITS).cycle() {
             // Records would accumulate while the log or the checkpoints are stalled, and sums do not.
             let durability = context.log.wait_until_durable(context.log.get_last_lsn());
-            join(context.runtime.sleep(LOG_INTERVAL / (1 << GROUP_BITS)), durability).await;
+            join(context.runtime.sleep(period / (1 << GROUP_BITS)), durability).await;
             if !context.is_write_budget_short() {
                 let first_id: u128 = group << (u128::BITS - GROUP_BITS);
                 let ids = DatabaseId(first_id)..=DatabaseId(first_id | u128::MAX >> GROUP_BITS);
