@@ -83,10 +83,10 @@ impl History {
             // A surge that the link cannot carry soon makes writes wait.
             self.recovery_end = self.recovery_end.max(now + RECOVERY_DURATION / 4);
         }
-        if sample.has_backlog
-            || sample.refused_share > if is_renewable { 0.0 } else { LIGHT_REFUSED_SHARE }
-        {
+        if sample.has_backlog || sample.refused_share > LIGHT_REFUSED_SHARE {
             self.recovery_end = now + RECOVERY_DURATION;
+        } else if is_renewable && sample.refused_share > 0.0 {
+            self.recovery_end = now + RECOVERY_DURATION / 2;
         }
         sample.is_behind && self.delayed_samples.count_ones() > 1
     }
@@ -436,7 +436,7 @@ mod tests {
         let counts = [0.0, 0.1, 0.2].map(|refused_share| {
             200 - list_recovery_seconds(|_| Sample { refused_share, ..Sample::default() }).len()
         });
-        assert_eq!(counts, [200, 15, 0]);
+        assert_eq!(counts, [200, 25, 0]);
     }
 
     #[test]
