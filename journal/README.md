@@ -42,6 +42,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [One failure rule](one-failure-rule.md)
 - [Faults of the environment](shared-faults.md)
 - [Takeover](takeover.md)
+- [Where a takeover's time goes](takeover-time.md)
 - [Hand-over without a checkpoint](hand-over.md)
 - [Cold databases after a takeover](standbys.md)
 - [Placement](placement.md)

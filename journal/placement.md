@@ -98,6 +98,16 @@ A receiver now gets no busy shard that makes it the busier node, and for two min
 That is still not enough. In two builds, seed 30 with the default cost recovered from the outage after 25 s, and then later than the limit; with the scaled cost it took 21.5 and 29 s. Commits had stopped failing after 23.5 s, but
 a node that was still saturated gave away one more shard. Relief needs an unsaturated receiver, so it starts late when all nodes are saturated. Evening out the loads before the links are full was not tried.
 
+The main cause was in the log. After the outage, 6.5 MB of records went out at once in batches of 512 KiB, which shared the link and took over a second each. All were overdue after 250 ms, so the nodes sent 15-24 MB
+in those seconds, on links with 1.8 MB/s to spare. The timer now grows with a batch's size. A node that had given relief also asked for shards again, since it lacked their count, and now does not while it has 70% of its share of the load.
+
+| Six nodes on links of 1.3 times the demand | Recovery from the outage (limit 31.7 s) | From the double load (limit 48.3 s) |
+|---|---|---|
+| Before, four runs with different timing | 24, 31, 33 and over 32 s | 17-23 s |
+| With the timer too, RUNS | OUTAGE | DOUBLE |
+
+Starting no snapshot while others wait for the link was tried in three of these runs, with no clear effect, and was dropped.
+
 ## Drift
 
 At the standard load, three nodes moved 31-38 shards in five of six runs of 20 s. The three busiest databases have 12% of a node's load each, and change every 200 s. So a node's load has a

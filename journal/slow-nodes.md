@@ -20,7 +20,7 @@ A slow node is suspended like an impaired one, so placement has no weights. `doc
 | Five lengths of slowness, and a margin from three delays | Three times a peer for 1 s, or 30 times for 5 s during a recovery |
 
 Detection and health now have 1,323 lines without tests, against 1,745, and 21 tuned constants with a name, against 33 (two of them hold two values, and a few factors are inline). The aim of 935 lines and 14 constants is missed. The pings, the vote, the heartbeat
-and the failure rule alone have 1,000 lines, and each of their branches has a scenario.
+and the failure rule alone have 1,000 lines, and each of their branches has a scenario. The starved processor and the early suspicion have since added about 100 lines.
 
 ## What failed
 
@@ -39,6 +39,8 @@ All in the simulator, unless stated.
 | Any slow sample during a surge starts a recovery | The start of a load hid a slow node for a minute in 3 of 12 seeds | Most of the last eight samples must be slow, and that recovery lasts 15 s |
 | An idle log's last latency counts as the node's delay | With zones it gets no new sample, so on real processes a returned node never asked for shards | An idle log bucket reports the latency of its identity reads |
 | The log's latency always counts in a round | On SeaweedFS, a joining node was found slow from two old heartbeats | Only while it has commits |
+| A recovery excuses any delay | After the loss of a zone on 40 machines, two nodes with stolen processors had 4-10 times their peers' log latency, and their responses waited 200-290 ms for a core. They kept their shards, and commits failed for 37 s | A backlog fills only the link. So a node whose foreground pool wakes later than a peer commits has the strict limit, and counts as saturated. This has run only in the simulator |
+| Light throttling starts a recovery of 60 s | A node that slowed down just before the first refusals kept its shards for a minute, in 1 of 16 seeds | 30 s |
 
 ## Costs
 

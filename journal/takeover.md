@@ -69,6 +69,8 @@ A database's queue is now exempt for 10 s after its shard's claim.
 
 ## What is left
 
+[Where a takeover's time goes](takeover-time.md) has since dealt with the first two.
+
 - **The 1 s after a kill on 10 nodes.** Detection takes 0.35 s in which the survivors do nothing. They could read manifests,
   segment indexes and sections as soon as they suspect a node, since all but the last segment exist already. That would hide
   most of `claim`, `fetch` and `replay`, about 0.27 s, at the cost of wasted reads after a false suspicion.
@@ -82,3 +84,61 @@ The earlier 10-node runs shared the machine with builds: the worst of five took 
 and 6.02 s after a cut from the store. On `ce3342e`, with that work stopped, they took 0.93, 1.50 and 1.43 s, and no commit
 through a survivor failed. The seal and hedging changes of `fleet.md` came in between, so the gain cannot be split. A 3-node
 repetition was cut off by its own time limit before it printed results.
+
+## Earlier measurements
+
+[Benchmarks](../testing/load/README.md#takeover) describes the method. Three nodes, the test store and the generator shared one 32-core
+virtual machine (AMD EPYC). Each row is one event in a short run at `af9ebe5`, with 4,000 databases per node. Misses are in bold.
+
+A takeover's time runs from the fault until the last of the node's active databases has committed. Bystanders are the
+databases of the surviving nodes.
+
+| Fault | Takeover | Target | Bystander p99 (target 20 ms) |
+|---|---|---|---|
+| Kill | 427 ms | 800 ms | **21.8 ms** |
+| Pause | 1,031 ms | 1,500 ms | **21.9 ms** |
+| Cut from the store | 1,235 ms | 1,500 ms | **35.1 ms** |
+
+A rolling restart had no failed request. Its longest drain took 1.4 s, and its longest commit 39 ms (target 50 ms).
+
+```sh
+bench/run-case takeover --local 3 --databases 4000 --fault kill,pause,cut-store --repeat 1
+bench/run-case rolling-restart --local 3 --databases 4000
+```
+
+### On limited links
+
+Each node has 60 MB/s to the store. The events follow ten minutes of the standard load, in the ten runs that
+[Performance](../docs/performance.md#limited-links) describes. No commit through a surviving node failed, and no node was found slow.
+
+| Event among three nodes | Nine runs | The run on a starved machine | Target |
+|---|---|---|---|
+| Kill: the longest commit | 1.5-2.1 s | 2.8 s | 3 s |
+| p99 from 15 s after the kill | 20-**27** ms | **193 ms** | 25 ms |
+| The same after the return | 21-**27** ms | **104 ms** | 25 ms |
+| The same after a rolling restart | 21-**28** ms | **130 ms** | 25 ms |
+| The whole rolling restart: p99; the longest drain | 38-64 ms; 11-13 s | 313 ms; 16 s | |
+
+Four of those 27 settled p99s missed the target. With restarts 5 s apart, the last node drains two thirds of all shards.
+
+Six nodes took five minutes of load and a kill, on the 32-core machine. The releases alternated three times, and each time a cluster with
+40% inserts ran beside one with 80%. The floor's p99 was 11.2-12.4 ms.
+
+| | 0.3.0 (`9915cc2`) | 0.2.0 | Target |
+|---|---|---|---|
+| Steady p99 | **20.9-21.6 ms** | 31-264 ms | 20 ms |
+| Kill: the longest commit, median and range | 1.12 s (0.79-**1.54**) | 5.4 s (4.5 to over 10) | 1.5 s |
+| p99 from 15 to 20 s after the kill | 21.8-24.6 ms | 40-2,367 ms | 25 ms |
+| Failed commits through surviving nodes, in all runs | 0 | 1,831 | 0 |
+
+A database of 2 GB with 200 commits/s on random rows served again after 0.64-0.86 s in five runs, and **1.07 s** in a sixth (target 1 s). It failed no commit.
+Its six nodes had a third of the standard load each, on a virtual machine of 8 cores. The other databases took 0.47-0.79 s.
+
+```sh
+DURATION=600s bench/run-case faults --events kill,return,rolling-restart
+bench/run-case faults-six-nodes --events kill --interval 20s --idle-time 20s
+DURATION=300s bench/run-case busy-database --scale 2
+```
+
+[Fleet](../docs/fleet.md#faults-at-full-load) has takeovers on separate machines. Cuts from peers, high loads and throttled snapshots
+were measured only on [0.1.0](released-figures.md#takeover).

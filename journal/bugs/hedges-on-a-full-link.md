@@ -12,6 +12,8 @@ With three nodes and the default cost, 2 of 6 runs of seeds 7, 13 and 18 had fai
 
 ## Still open
 
+Seed 30 has since been [fixed](../placement.md#saturation). The rest of this section describes the time before.
+
 Seed 30 has six nodes, and fails in both scenarios. Two causes remain:
 
 - Placement counts requests, within a tolerance. Two nodes uploaded 6.3 MB/s before the outage, and another 3.3. Counting bytes was not built: one import would look like a second of a node's load, and move shards.
