@@ -39,7 +39,7 @@ All in the simulator, unless stated.
 | Any slow sample during a surge starts a recovery | The start of a load hid a slow node for a minute in 3 of 12 seeds | Most of the last eight samples must be slow, and that recovery lasts 15 s |
 | An idle log's last latency counts as the node's delay | With zones it gets no new sample, so on real processes a returned node never asked for shards | An idle log bucket reports the latency of its identity reads |
 | The log's latency always counts in a round | On SeaweedFS, a joining node was found slow from two old heartbeats | Only while it has commits |
-| A recovery excuses any delay | After the loss of a zone on 40 machines, two nodes with stolen processors had 4-10 times their peers' log latency, and their responses waited 200-290 ms for a core. They kept their shards, and commits failed for 37 s | A backlog fills only the link. So a node whose foreground pool wakes later than a peer commits has the strict limit, and counts as saturated. This has run only in the simulator |
+| A recovery excuses any delay | After the loss of a zone on 40 machines, two nodes with stolen processors had 4-10 times their peers' log latency, and their responses waited 200-290 ms for a core. They kept their shards, and commits failed for 37 s | A backlog fills only the link. So a node whose foreground pool wakes later than a peer commits has the strict limit, also for relief. This has run only in the simulator |
 | Light throttling starts a recovery of 60 s | A node that slowed down just before the first refusals kept its shards for a minute, in 1 of 16 seeds | 30 s |
 
 ## Costs

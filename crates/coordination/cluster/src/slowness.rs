@@ -38,6 +38,8 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 const MIN_SPARE_RATE: f64 = 500e3;
 /// Throttling is light up to this share of refused requests.
 const LIGHT_REFUSED_SHARE: f64 = 0.15;
+/// On a very fast store, a peer's whole delay is no more than the inaccuracy of a timer.
+const MAX_TIMER_ERROR: Duration = Duration::from_millis(5);
 /// A drained node returns after this many checks, times 4 for each of up to three relapses.
 const MIN_PASS_COUNT: u32 = 5;
 const RETURN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -170,11 +172,8 @@ impl SlownessMonitor {
 
     /// Returns the share of the latest samples in which this node's delay was slow, unless it has a transient cause.
     pub fn get_delayed_share(&self) -> f64 {
-        if self.is_starved() {
-            return 1.0;
-        }
         let delayed_count = self.history.lock().delayed_samples.count_ones();
-        f64::from(delayed_count * u32::from(self.is_steady())) / f64::from(u8::BITS)
+        f64::from(delayed_count * u32::from(self.has_steady_limit())) / f64::from(u8::BITS)
     }
 
     fn list_peers(&self) -> Vec<Arc<Member>> {
@@ -188,10 +187,15 @@ impl SlownessMonitor {
         self.runtime.get_monotonic_time() < self.history.lock().starvation_end
     }
 
+    fn has_steady_limit(&self) -> bool {
+        self.is_steady() || self.is_starved()
+    }
+
     async fn watch_foreground(self: Arc<Self>) {
         loop {
             let wake_delay = measure_wake_delay(&self.runtime).await;
-            let is_late = self.list_peers().iter().any(|peer| wake_delay > peer.get_delay());
+            let is_late = wake_delay > MAX_TIMER_ERROR
+                && self.list_peers().iter().any(|peer| wake_delay > peer.get_delay());
             self.history
                 .lock()
                 .record_foreground_sample(is_late, self.runtime.get_monotonic_time());
@@ -209,8 +213,7 @@ impl SlownessMonitor {
     /// Returns `None` if this node must not be drained. Throttling delays the nodes unequally, and an idle cluster
     /// gains nothing.
     fn get_limit(&self) -> Option<Limit> {
-        let limit =
-            if self.is_steady() || self.is_starved() { STEADY_LIMIT } else { RECOVERY_LIMIT };
+        let limit = if self.has_steady_limit() { STEADY_LIMIT } else { RECOVERY_LIMIT };
         let view = self.directory.get_view();
         let total_load: u64 = view.get_members().map(|member| u64::from(member.get_load())).sum();
         let may_drain = total_load
