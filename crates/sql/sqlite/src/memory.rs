@@ -67,7 +67,7 @@ pub enum MemoryLimitError {
         "out of memory: the node's {pool_bytes} bytes for SQL requests of this size are in use; retry later"
     )]
     Node { pool_bytes: usize },
-    #[error("out of memory: the node is at its memory bound; retry later")]
+    #[error("out of memory: the node is near its memory bound; retry later")]
     Exhausted,
 }
 
@@ -251,14 +251,18 @@ impl MemoryAccount {
         }
         if !try_add(&budget.burst_pool, new_burst - old_burst, burst_limit) {
             budget.base_pool.subtract_bytes(new_base - old_base);
-            let limit_bytes = self.max_bytes;
-            return Err(match self.is_throttled() {
-                true => MemoryLimitError::Throttled { limit_bytes, pool_limit_bytes: burst_limit },
-                false => {
-                    self.is_contending.store(true, Relaxed);
-                    self.has_new_contention.store(true, Relaxed);
-                    MemoryLimitError::Node { pool_bytes: burst_limit }
+            let (limit_bytes, was_throttled) = (self.max_bytes, self.is_throttled());
+            if !was_throttled {
+                self.is_contending.store(true, Relaxed);
+                self.has_new_contention.store(true, Relaxed);
+                self.record_violation();
+            }
+            return Err(match (burst_limit, was_throttled) {
+                (0, _) if limits.burst_pool_bytes > 0 => MemoryLimitError::Exhausted,
+                (_, true) => {
+                    MemoryLimitError::Throttled { limit_bytes, pool_limit_bytes: burst_limit }
                 }
+                (_, false) => MemoryLimitError::Node { pool_bytes: burst_limit },
             });
         }
         *used_bytes = new_used_bytes;

@@ -115,11 +115,15 @@ pub fn is_job_interrupted() -> bool {
 }
 
 /// No other thread can free what the allocator keeps for this one, which is several MB after a large statement.
+fn release_memory() {
+    disable_thread_cache();
+    release_thread_memory();
+    enable_thread_cache();
+}
+
 fn release_memory_under_pressure() {
     if get_memory_pressure() > MemoryPressure::Normal {
-        disable_thread_cache();
-        release_thread_memory();
-        enable_thread_cache();
+        release_memory();
     }
 }
 
@@ -172,7 +176,8 @@ impl Worker {
         set_job_interruption(None);
         if let Some(job) = self.job.take().filter(|job| job.is_long) {
             self.end_time_slice(job);
-            release_memory_under_pressure();
+            // A burst of such jobs leaves hundreds of idle threads, which no later pressure would reach.
+            release_memory();
             set_scheduling_class(SchedulingClass::Interactive);
         }
     }
