@@ -202,6 +202,7 @@ static int flotillaEvictPage(Pager *pager, Pgno pageNumber){
     return 0;
   }
   if( page ) sqlite3PcacheDrop(page);
+  sqlite3BackupRestart(pager->pBackup);
   return 1;
 }
 
