@@ -86,3 +86,22 @@ The two sides of the last columns ran minutes apart, at different loads, so they
 
 Under callgrind, the engine's commit of one small insert took 128,400 instructions before, and 132,600 with the first version, mostly for lookups in empty
 overlays. Skipping those left 129,400. That build inlines little.
+
+## A table that fills most of the cache
+
+At 500 MB all statements were within twice SQLite's time, so the gaps at 5 GB had to come from the cache of 8 GiB. They reappeared with 1 GB and `--disk-cache 1600MiB`. Seconds, one run each on idle cores:
+
+| Build | `CREATE INDEX` | `UPDATE` | `DROP COLUMN` | Rebuild | `VACUUM` |
+|---|---|---|---|---|---|
+| Before, also with `--memory-cache 64MiB` | 3.1 | 9.8 | 8.0 | 15.4 | 32.9 |
+| The journal has [only page numbers](sql-cpu.md) | 3.2 | 5.2 | 7.1 | 11.8 | 19.5 |
+| `VACUUM` does not read the pages that it overwrites, which after a rebuild are free and not cached | 3.0 | 5.3 | 7.5 | 12.7 | 8.9 |
+| A layer gets the rest of its region, if that adds at most 1/32 | 2.7 | 4.8 | 5.4 | 6.8 | 6.3 |
+| Plain SQLite 3.40 | 2.2 | 6.3 | 4.7 | 3.3 | 8.5 |
+
+An update of all rows changes no interior page. So each region kept its old layer for a few pages, the cache stayed full of those, and the next statement read the table from the store at 230 MB/s. Compaction then copied it all again.
+We first suspected the read-ahead.
+
+Writes to scratch files are synchronous, and had a fifth of the node's CPU time in the first row. Overlapping them with the statement was not built: a failed write must leave its pages in memory.
+
+Beside the standard commits on 2,000 databases (`--neighbor-seconds 35`, 500 MB, the third build), the neighbours' p99 during each statement was 13.3 to 15.0 ms, against 13.4 ms afterward.

@@ -28,3 +28,8 @@ The plan is a static of the process, like the memory pressure. The pools of two 
 ## A measurement for each reservation
 
 Above 60% of the bound, each reservation of SQL memory read `/proc/self/statm`. Under the application workload that was 4.5% of the node's time. A result below the limit now stands for 500 µs.
+
+## Idle threads after a burst
+
+The application workload's set-up runs 256 migrations at once. That left 299 threads, and 2.8 GB resident where the pools had 0.85 GB. In one run the node passed 80% of its bound, and an import failed.
+A thread freed its allocator's memory only under pressure, which an idle thread never sees. It now does after each long job. With 6,000 databases, the first 12 s after the set-up had 2.2-2.4 GB instead of 2.7-2.8 GB, in one run each.

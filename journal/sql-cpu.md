@@ -33,8 +33,12 @@ Percent of a saturated node's samples (`perf record -e cpu-clock`, closed loop, 
 Against the unchanged rest of the node, a read's job is a third shorter, and a commit's statements a sixth. That is 7% and 4% of the node.
 
 **The journal.** It holds each page as it was before the transaction, which the VFS has too. A complete rollback now evicts the listed pages from SQLite's cache, and reads only page 1.
-A rollback to a savepoint reads the others from the VFS, so it can wait for the store. `journal_mode = OFF` would have lost savepoints and statement rollbacks. SQLite's own tests cannot run on our VFS,
-so the evidence is the differential tests, with 150 seeds each. The smaller peak of memory showed an older defect: `VACUUM` could run out of memory in the commit of its temporary file, and report that after the database had changed.
+A rollback to a savepoint reads the others from the VFS, so it can wait for the store. `journal_mode = OFF` would have lost savepoints and statement rollbacks. The differential tests passed 150 seeds each.
+The smaller peak of memory showed an older defect: `VACUUM` could run out of memory in the commit of its temporary file, and report that after the database had changed.
+
+SQLite's own tests cannot run on our VFS. So a test build kept a copy of the file from the start of each transaction, read the journal's pages from it, and wrote it back after a rollback. With all our patches and assertions, 52 files
+of the `inmemory_journal` permutation ran 7,700 cases of transactions, savepoints, vacuums, triggers and backups. Two showed that a rollback must restart an online backup, which it now does. One still differs: it expects
+deleted text to remain, which [we zero](storage-cpu.md). `savepoint6` ran 200 of its 1,000 iterations, and `savepoint4` was stopped after 2,975 cases without a failure.
 
 **The pool.** A busy database has a quota, and the node's queue of databases is reordered only when it looks for one to evict. The order stays exactly that of the last use.
 
