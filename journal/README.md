@@ -53,6 +53,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 ## Requests and speed
 
 - [The request path: one pool for sockets and SQL](request-path.md)
+- [Structural changes of the request path, and what limits it](request-path-structure.md)
 - [Cursors that stream](streaming-cursors.md)
 - [The commit path: roofline, profile and threads](commit-path.md)
 - [Threads, timers and connections on the commit path](threading.md)

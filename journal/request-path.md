@@ -49,7 +49,7 @@ A *pair* is two clusters at the same time on a contended machine, which then swa
 | The caller writes its frame to an idle peer connection (`25afe4f`) | Four pairs at the standard load: 1, 4, 9 and 12% **more** CPU, probably since the first reply of a batch no longer shares a write. An idle round trip stayed at 65-72 µs | No |
 | One codegen unit | 0-8%, for a build of 260 s | No |
 | No task for each peer request | Not built. One task would run all requests of a peer on one thread | |
-| An HTTP parser of our own for pipelines | Not built. hyper has about 2% of a standard commit and 6% of a saturated read | |
+| An HTTP parser of our own for pipelines | hyper has about 2% of a standard commit and 6% of a saturated read | [Later](request-path-structure.md) |
 
 Each interface, with a database's token, two nodes of 2 cores, half of the requests forwarded, 128 in flight; one run of 2.5 s each on a contended machine:
 

@@ -1,4 +1,4 @@
-//! Loads a future's state into the processor's caches before it is polled (`journal/request-path.md`).
+//! Loads a future's state into the processor's caches before it is polled (`journal/request-path-structure.md`).
 
 use std::pin::Pin;
 use std::task::{Context, Poll};

@@ -1,7 +1,8 @@
 //! Reads and writes the common case of HTTP/1.1: a small pipeline that arrives in one piece.
 //!
 //! Hyper keeps two buffers and a state machine for each connection, which are in no cache when the next request arrives.
-//! Here an idle connection has no buffer, and a request borrows the one that its thread has freed last.
+//! Here an idle connection has no buffer, and a request borrows the one that its thread has freed last
+//! (`journal/request-path-structure.md`).
 
 use std::future::poll_fn;
 use std::io::{self, Write};
