@@ -103,10 +103,10 @@ in those seconds, on links with 1.8 MB/s to spare. The timer now grows with a ba
 
 | Six nodes on links of 1.3 times the demand | Recovery from the outage (limit 31.7 s) | From the double load (limit 48.3 s) |
 |---|---|---|
-| Before, four runs with different timing | 24, 31, 33 and over 32 s | 17-23 s |
-| With the timer too, RUNS | OUTAGE | DOUBLE |
+| Before, seed 30 in four builds or variants, two with a first form of the rule for relief | 24, 31, 33 and over 32 s | 17-23 s |
+| With both changes: seed 30 in both variants, and seeds 29 and 31-33 forced to that cluster | 0, 0, 0, 5, 11.5 and 0 s | 12.5-22.5 s |
 
-Starting no snapshot while others wait for the link was tried in three of these runs, with no clear effect, and was dropped.
+Starting no snapshot while others wait for the link had no clear effect in three runs of seed 30, and was dropped. With a threshold of 85% for the load, seed 29 moved seven shards after its last recovery.
 
 ## Drift
 
