@@ -18,6 +18,9 @@ The writes are bounded by shards and time, not by reads.
 The first version logged all databases at once, which made one batch. Two simulated scenarios then failed: the failure rule took each burst for a surge of the load, and so never found
 a slow node. Turns by shard still failed one seed of nine, since a node with few shards logged unevenly. The databases now take turns by their random ids, and the rule's count of the load leaves these records out.
 
+Such a database cannot be evicted meanwhile, so a scan holds its rate times about a minute of them. That is open. Eviction first took the most recently used database in their place, which the simulator found;
+it now counts them as leaving. Records of increments, folded into the catalog without loading its databases, would remove the cost.
+
 ## Counting once
 
 The engine reports a request's work to its meter, and the node adds it to the shard only when the response may leave. An attempt that ends with `Moved` is dropped, since the next owner runs it again.

@@ -177,6 +177,8 @@ pub async fn run_scan_of_idle_databases() -> Result<(), Failure> {
     let set_budget =
         |config: &mut NodeConfig| config.max_idle_database_bytes = MAX_LOADED_COUNT * 1500;
     let (cluster, names) = create_catalog(150, set_budget).await?;
+    // A claim would load the databases whose usage is only in the log.
+    sleep(60 * SNAPSHOT_PERIOD).await;
     restart_with_empty_cache(&cluster).await?;
     let count_events = |name| get_statistics().get_count(name);
     let [old_load_count, old_eviction_count] =

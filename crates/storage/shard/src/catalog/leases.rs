@@ -97,17 +97,21 @@ impl ShardContents {
             let is_unused = catalog.has_state(name, database)
                 && !lease.is_some_and(DatabaseLease::is_held)
                 && Arc::strong_count(&database.account) == 1;
-            is_unused
-                .then(|| (lease.map_or(0, |lease| lease.0.last_use.load(Relaxed)), name.clone()))
+            Some((lease.map_or(0, |lease| lease.0.last_use.load(Relaxed)), name.clone(), is_unused))
         }));
-        candidates.sort_by_key(|(last_use, _)| *last_use);
+        candidates.sort_by_key(|(last_use, ..)| *last_use);
         let mut databases = Vec::new();
-        for (_, name) in candidates {
+        for (_, name, is_unused) in candidates {
             if excess_bytes == 0 {
                 break;
             }
-            let bytes = catalog.entries.remove(&name).as_ref().map_or(0, estimate_loaded_bytes);
-            excess_bytes = excess_bytes.saturating_sub(bytes);
+            excess_bytes =
+                excess_bytes.saturating_sub(estimate_loaded_bytes(&catalog.entries[&name]));
+            // It leaves later, as after its usage is stored. One with a more recent use must not leave in its place.
+            if !is_unused {
+                continue;
+            }
+            catalog.entries.remove(&name);
             catalog.leases.remove(&name);
             databases.extend(self.databases.remove(&name));
         }
