@@ -21,7 +21,8 @@ A repair, a recovery or a restored bucket gives commit numbers a second meaning.
 An owner accepts its own revisions, the state that it loaded, and those that it replayed.
 
 libSQL's position is only a generation and a count of frames. The owner maps counts to commits in memory, pads a response until its count has no other meaning, and logs a new generation whenever it has lost the map.
-A client advances by one generation for each request, so a generation cannot hold a time. A random step of up to 16 makes it unlikely, not impossible, that a rollback reuses a lost one.
+A client advances by one generation for each request, so a generation cannot hold a time. A rollback could therefore reuse a lost generation. A recovery and a repair record their time in the manifest, which shifts
+all generations of the shard, so every earlier position is foreign. A bucket that another tool has copied has no such mark: there, only a random step of up to 16 makes the reuse unlikely.
 
 Each step is two generations. An old replica enters the first with an unknown state and gets everything. A new one enters the second with an export. With one generation, a prototype downloaded each database twice.
 

@@ -12,6 +12,7 @@ use crate::harness::{BINARY, Harness, STORE_CALLER, query_file};
 use crate::history::{
     COUNT_ITEMS, create_items, create_token_client, get_query_status, get_timestamp,
 };
+use crate::replicas::{check_replicas_after_rollback, create_replicas};
 
 /// The access key id by which the archive's store knows the nodes.
 const ARCHIVE_CALLER: &str = "archiver";
@@ -393,4 +394,22 @@ async fn recovery_keeps_the_deleted_parent_of_a_missing_fork() {
 #[tokio::test(flavor = "multi_thread")]
 async fn recovery_keeps_the_deleted_parent_of_a_missing_fork_after_a_base() {
     check_fork_with_deleted_parent(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_invalidates_the_positions_of_replicas() {
+    let archive = Archive::start().await;
+    let source = Harness::new(Cluster::start(archive.configure_cluster(1)).await.unwrap());
+    let client = source.cluster.get_client(0);
+    create_items(&source, "shop", 100).await;
+    let mut replicas = create_replicas(&client, "shop").await;
+    let time = get_timestamp();
+    client.execute_sql("shop", &["DELETE FROM items WHERE id > 7"]).await.unwrap();
+    for replica in &mut replicas {
+        replica.pull(&client).await.unwrap();
+    }
+    archive.wait_until_complete().await;
+    source.cluster.kill_all_nodes();
+    let (target, _) = archive.recover_cluster(&format!(" --timestamp {time}")).await;
+    check_replicas_after_rollback(&target.cluster, "shop", replicas).await;
 }

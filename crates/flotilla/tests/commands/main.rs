@@ -17,6 +17,7 @@ mod pipelines;
 mod proxy;
 mod repair;
 mod repair_beside_nodes;
+mod replicas;
 mod restored_bucket;
 mod shell;
 mod status;

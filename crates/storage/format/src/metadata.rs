@@ -201,6 +201,8 @@ pub struct Manifest {
     pub receipts: Vec<Receipt>,
     pub receipt_files: Vec<ReceiptFileRef>,
     pub catalog: Catalog,
+    /// The Unix time at which a recovery or a repair last gave up records of the shard, or 0.
+    pub rollback_time_ms: u64,
     /// In the field `HISTORY_TAG`, unless it is the default.
     #[serde(skip)]
     pub history: ShardHistory,

@@ -239,6 +239,7 @@ impl Shard {
         (manifest.version, manifest.epoch) = (stored.manifest.version + 1, self.epoch);
         manifest.owner = Some(self.context.incarnation);
         manifest.writer = manifest.owner;
+        manifest.rollback_time_ms = stored.manifest.rollback_time_ms;
         let (store, key) = (&self.context.store, format_manifest_key(self.id));
         if is_mutated(Mutation::IgnoreManifestEpoch) {
             stored.condition = create_condition(store.get(&key, None).await.as_ref());

@@ -238,6 +238,8 @@ impl Repairer {
         manifest.value = Manifest { version, epoch, writer: None, lost, ..manifest.value };
         let mut loss = None;
         if lost_count > 0 {
+            manifest.value.rollback_time_ms =
+                self.store.get_runtime().get_unix_time().as_millis() as u64;
             let cause =
                 read_error.filter(|_| is_end_known).map_or(cause, |error| error.to_string());
             let replica = self.create_replica(shard, &manifest);

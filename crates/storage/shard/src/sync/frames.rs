@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{PageList, SyncPlan};
 
+pub(super) const FIRST_GENERATION_BITS: u32 = 30;
 /// A replica makes one request for each generation that it lacks. One that lacks more is of another database.
 const MAX_GENERATION_LAG: u32 = 1 << 16;
-/// A successor is one of this many, so that one after a restore of the bucket rarely equals a lost one.
+/// A successor is one of this many, so that one after a copy has replaced the bucket rarely equals a lost one.
 const SUCCESSOR_COUNT: u64 = 16;
 /// A generation ends at twice the database's pages plus this many frames, which truncates each replica's WAL.
 const SURPLUS_FRAME_COUNT: u32 = 16_384;
@@ -41,7 +42,7 @@ impl Generation {
     /// The first is random, so that the replicas of a deleted database with the same name are foreign.
     pub fn choose_successor(self, random: u64) -> Self {
         Self(match self.0 {
-            0 => 1 + (random % (1 << 30)) as u32,
+            0 => 1 + (random % (1 << FIRST_GENERATION_BITS)) as u32,
             number => number.saturating_add(2 * (1 + (random % SUCCESSOR_COUNT) as u32)),
         })
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::change_index::ChangeIndex;
 pub use self::frames::FramePosition;
-use self::frames::{FramePositions, Generation};
+use self::frames::{FIRST_GENERATION_BITS, FramePositions, Generation};
 use crate::database::Database;
 use crate::shard::ShardState;
 use crate::{Shard, ShardError, VersionChoice, VersionPin};
@@ -166,10 +166,37 @@ impl Shard {
             Some(frames) => frames.generation,
             None => self.begin_generation(&mut state, name, id)?,
         };
-        Ok(generation.get_number_for_export())
+        Ok(generation.get_number_for_export().saturating_add(self.compute_generation_offset()))
+    }
+
+    /// Clients see generations with this offset. A rollback may drop the record of one, and changes the offset, so that
+    /// no earlier position has a meaning after it.
+    fn compute_generation_offset(&self) -> u32 {
+        const FIBONACCI_HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+        let hash = self.get_manifest().rollback_time_ms.wrapping_mul(FIBONACCI_HASH_FACTOR);
+        (hash >> (u64::BITS - FIRST_GENERATION_BITS)) as u32
     }
 
     pub fn plan_sync(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        mut position: ReplicaPosition,
+        max_page_count: u32,
+    ) -> Result<SyncPlan, ShardError> {
+        let offset = self.compute_generation_offset();
+        if let ReplicaPosition::Frames(position) = &mut position {
+            position.generation = position.generation.wrapping_sub(offset);
+        }
+        Ok(match self.plan_without_offset(name, id, position, max_page_count)? {
+            SyncPlan::EndOfGeneration(generation) => {
+                SyncPlan::EndOfGeneration(generation.saturating_add(offset))
+            }
+            plan => plan,
+        })
+    }
+
+    fn plan_without_offset(
         &self,
         name: &DatabaseName,
         id: DatabaseId,
