@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_runtime::{Pool, Runtime};
-use futures::future::{pending, ready, select};
+use futures::future::{join, pending, select};
 use futures::stream::{FuturesUnordered, StreamExt};
 use metrics::gauge;
 use parking_lot::Mutex;
@@ -324,14 +324,15 @@ impl SlownessMonitor {
             .0
     }
 
-    /// After `pause`, compares this node with the first of `peers` that completes a probe.
+    /// After `pause`, compares this node with the first of `peers` that completes a probe. If another fails or is late,
+    /// the cause may be the store.
     async fn compare_with_peers(
         &self,
         peers: &[Arc<Member>],
         factor: u32,
         pause: Duration,
     ) -> Option<Slowness> {
-        let (start_time, step) = (self.runtime.get_monotonic_time(), Step::Put(Objects::Blobs));
+        let (start_time, step) = (self.runtime.get_monotonic_time(), Step::Put(Objects::Log));
         let (log, durable_lsn) = (&self.health.log, self.health.log.get_durable_lsn());
         self.runtime.sleep(pause).await;
         let probes = peers.iter().map(|peer| async move {
@@ -340,16 +341,27 @@ impl SlownessMonitor {
                 self.health.run_peer_probe(peer, step, LINK_PROBE_BYTES, MIN_TIMEOUT).await?,
             ))
         });
-        let (peer, peer_latency) =
-            probes.collect::<FuturesUnordered<_>>().filter_map(ready).next().await?;
+        let mut probes: FuturesUnordered<_> = probes.collect();
+        let (peer, peer_latency) = probes.next().await??;
         // This is the late wake-up and the call's round trip, which a forwarded request has too.
         let entry_delay =
             self.runtime.get_elapsed_time(start_time).saturating_sub(pause + peer_latency);
         let limit = factor * (peer_latency + peer.get_entry_delay());
         let timeout = limit.saturating_sub(entry_delay);
         // A probe would only lengthen a queue that the log already shows. The latency of an idle log is seconds old.
-        let is_slow = log.get_last_lsn() > durable_lsn && log.get_latency() > timeout
-            || self.probe_link(step, timeout).await.is_none();
+        let is_slow = async {
+            log.get_last_lsn() > durable_lsn && log.get_latency() > timeout
+                || self.probe_link(step, timeout).await.is_none()
+        };
+        let have_all_succeeded = async {
+            while let Some(probe) = probes.next().await {
+                probe?;
+            }
+            Some(())
+        };
+        let (is_slow, have_all_succeeded) =
+            join(is_slow, self.runtime.run_with_timeout(limit, have_all_succeeded)).await;
+        let is_slow = is_slow && have_all_succeeded.flatten().is_some();
         is_slow.then_some(if entry_delay > limit / 2 { Slowness::Entry } else { Slowness::Store })
     }
 

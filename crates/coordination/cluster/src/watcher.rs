@@ -191,8 +191,14 @@ impl Watcher {
             let start_time = self.runtime.get_monotonic_time();
             let is_due = watch.detector.lock().is_overdue(start_time + CHECK_TIME);
             if is_due && is_needed && self.directory.own.get_phase() != Phase::Joining {
-                let votes = self.poll_members(&watch.member).await;
+                // The silence may be a pause of this node, and a poll without witnesses ends at once.
+                let ping = self.messenger.ping(&watch.member, CHECK_TIME);
+                let (votes, result) = join(self.poll_members(&watch.member), ping).await;
                 let now = self.runtime.get_monotonic_time();
+                if result.is_reply() {
+                    watch.detector.lock().record_ping(result, start_time, now);
+                    continue;
+                }
                 if watch.detector.lock().is_confirmed(votes, start_time, now) {
                     return Some(format!("{votes:?}"));
                 }

@@ -248,6 +248,16 @@ async fn repair_recovers_without_the_only_log_bucket() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn moved_shards_open_without_an_abandoned_log_bucket() -> Result<()> {
+    abandon_log_bucket_after_moves(false).await
+}
+
+/// The end of the log is then unknown, so the repair replaces the manifests.
+#[tokio::test(flavor = "multi_thread")]
+async fn moved_shards_of_a_killed_node_open_without_an_abandoned_log_bucket() -> Result<()> {
+    abandon_log_bucket_after_moves(true).await
+}
+
+async fn abandon_log_bucket_after_moves(kills_last_node: bool) -> Result<()> {
     let config = ClusterConfig { log_store_count: 1, ..configure_cluster(2) };
     let config = config.with_node_flag("--snapshot-period", "1h");
     let fixture =
@@ -261,9 +271,12 @@ async fn moved_shards_open_without_an_abandoned_log_bucket() -> Result<()> {
     }
     // The manifests of the moved shards name parts of batches, and no snapshot replaces them.
     fixture.add_fault(build_upload_fault(FaultEffect::Hang, KeyClass::Layers)).await?;
-    // After a kill, the end of the log would be unknown, and the repair would replace those manifests.
     cluster.get_node(1).terminate().await?;
-    cluster.get_node(0).terminate().await?;
+    if kills_last_node {
+        cluster.kill_all_nodes();
+    } else {
+        cluster.get_node(0).terminate().await?;
+    }
     cluster.get_log_store(0).process.kill();
     cluster.get_store().clear_faults().await?;
     let repair = ["repair", "--yes", "--abandon-log-store", "s3://log-0/data"];
@@ -271,8 +284,11 @@ async fn moved_shards_open_without_an_abandoned_log_bucket() -> Result<()> {
     cluster.replace_log_store(0).await?;
     cluster.start_stopped_nodes(CacheState::Deleted).await?;
     cluster.wait_until_healthy().await?;
-    // Each drain has ended with a segment, so no commit is lost.
-    for name in &names {
+    for name in names.iter().map(|name| format!("{name}-new")) {
+        client.create_database(&name).await?;
+    }
+    // Each drain has ended with a segment, so only a kill may lose commits.
+    for name in names.iter().filter(|_| !kills_last_node) {
         let rows = client.execute_sql(name, &["SELECT a FROM t"]).await?;
         ensure!(rows == [[1]], "{name} has {rows:?}");
     }

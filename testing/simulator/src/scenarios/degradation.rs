@@ -316,6 +316,35 @@ pub async fn run_stall_beside_idle_peers() -> Result<(), Failure> {
     .await
 }
 
+/// Only one node has commits, while log uploads, or a share of all requests, hang or are late on all nodes.
+pub async fn run_shared_delay_beside_idle_peers() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        let send_writes = async || {
+            for _ in 0..PERIOD.as_millis() / 20 {
+                cluster.add_pending_operations(
+                    cluster.run_on_all_databases(Target::Any, OperationKind::Write),
+                );
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        send_writes().await;
+        let (effect, prefix, probability) = random::choose_item(&[
+            (Effect::Hold, "log/", 1.0),
+            (Effect::Delay(Duration::from_millis(60)), "log/", 1.0),
+            (Effect::Hold, "", 0.5),
+            (Effect::Delay(Duration::from_millis(300)), "", 0.3),
+        ]);
+        let fault = cluster.intercept_store(Phase::Request, effect, move |request| {
+            request.key.starts_with(prefix) && random::generate_bool(probability)
+        });
+        send_writes().await;
+        let result = require_no_slow_node();
+        drop(fault);
+        result
+    })
+    .await
+}
+
 fn require_no_slow_node() -> Result<(), Failure> {
     let count = get_statistics().get_count("flotilla_capacity_reductions_total");
     require(count == 0, || format!("nodes were found slow {count} times"))

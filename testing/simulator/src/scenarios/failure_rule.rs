@@ -300,6 +300,26 @@ pub async fn run_pause_after_short_pauses() -> Result<(), Failure> {
     .await
 }
 
+/// One of two nodes pauses. It must not take its own pause for the silence of its peer.
+pub async fn run_wake_beside_only_peer() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 12, 12), async |cluster| {
+        let process =
+            cluster.machines[0].get_process().ok_or("node 0 has no process".to_owned())?.id;
+        let incarnation = cluster.machines[1].get_incarnation();
+        // The first ping after the pause then takes longer than a poll without witnesses.
+        let delay = Effect::Delay(Duration::from_millis(2));
+        let _delay = cluster.network.interceptor.add_rule(Phase::Request, delay, |_| true);
+        process.pause_after(0);
+        sleep(random::generate_duration(Duration::from_secs(1)..Duration::from_secs(3))).await;
+        process.resume();
+        sleep(Duration::from_secs(5)).await;
+        require(cluster.machines[1].get_incarnation() == incarnation, || {
+            "the healthy node was fenced".to_owned()
+        })
+    })
+    .await
+}
+
 /// PUTs take 150 ms. A store that allows a key one write a second must get no more heartbeats than that.
 pub async fn run_heartbeats_on_slow_store() -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 1, 1), async |cluster| {

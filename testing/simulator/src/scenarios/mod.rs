@@ -429,6 +429,10 @@ pub enum Scenario {
     VerySlowNodeAfterStall,
     /// A node's processor is starved during the recovery from a stall.
     StarvedNodeAfterStall,
+    /// A fault of all nodes delays the commits of the only busy one.
+    SharedDelayBesideIdlePeers,
+    /// One of two nodes wakes from a pause.
+    WakeBesideOnlyPeer,
     /// One node is slow while the store refuses 3% of all requests.
     SlowNodeDuringLightThrottling,
     /// The same after throttling.
@@ -773,6 +777,10 @@ impl Scenario {
             Self::SlowNodeDuringLightThrottling => {
                 degradation::run_slow_node_during_light_throttling().await
             }
+            Self::SharedDelayBesideIdlePeers => {
+                degradation::run_shared_delay_beside_idle_peers().await
+            }
+            Self::WakeBesideOnlyPeer => failure_rule::run_wake_beside_only_peer().await,
             Self::StarvedNodeAfterStall => degradation::run_starved_node_after_stall().await,
             Self::VerySlowNodeAfterStall => degradation::run_very_slow_node_after_stall().await,
             Self::ReturnWithIdleLog => degradation::run_return_with_idle_log().await,

@@ -43,6 +43,16 @@ fn recovery_does_not_hide_a_starved_processor() {
 }
 
 #[test]
+fn shared_delay_does_not_drain_the_only_busy_node() {
+    assert_seeds_pass(Scenario::SharedDelayBesideIdlePeers, 16);
+}
+
+#[test]
+fn node_that_wakes_from_a_pause_does_not_fence_its_only_peer() {
+    assert_seeds_pass(Scenario::WakeBesideOnlyPeer, 8);
+}
+
+#[test]
 fn old_latency_of_an_idle_log_keeps_no_shard_from_its_node() {
     assert_seeds_pass(Scenario::ReturnWithIdleLog, 2);
 }
