@@ -38,7 +38,8 @@ impl TakeoverWindow {
     /// these downloads cannot starve them.
     pub fn get_limit(&self, log: Latencies) -> u64 {
         let min_bytes = BURST_RATE * self.target_latency.max(log.recent).as_secs_f64();
-        self.byte_count.max(min_bytes).min(MAX_BYTES) as u64
+        // A clock that stands still measures latencies of 0, and a limit of 0 would admit no download.
+        self.byte_count.max(min_bytes).clamp(1.0, MAX_BYTES) as u64
     }
 
     /// Returns how long a download of `size` bytes may count as in flight.
@@ -105,6 +106,13 @@ mod tests {
     fn delay_with_another_cause_leaves_the_minimum_rate() {
         let result = settle_window(&mut TakeoverWindow::default(), 1e9, Duration::from_millis(90));
         assert_eq!(result, [32, 100]);
+    }
+
+    #[test]
+    fn window_admits_a_download_at_a_latency_of_zero() {
+        let mut window = TakeoverWindow::default();
+        window.record_replay(Latencies::default(), Duration::ZERO);
+        assert!(window.get_limit(Latencies::default()) > 0);
     }
 
     #[test]
