@@ -39,6 +39,7 @@ The store's client reports progress by method and directory, so no caller can hi
 | Probes of the size of an overdue request, up to 8 MiB | After a shared stall, every waiting request was overdue, and a seed on full links sent 30 such probes | The end of an outage restarts their time. Up to 2 MiB, and one at a time |
 | A hang of large blobs fences the node | Its next incarnation passed the small probes of a join | It is drained until a large probe succeeds |
 | A hang of large downloads fences the node | It was fenced 4-5 times a minute, for the same reason | The process keeps the size of each failed step, and its next incarnation probes with that. Large probes at every join would fill a slow link |
+| A watcher voted by the silence of its earlier pings | Of two nodes, the one with the tie-breaker woke from a pause and fenced the other, in 31 of 31 independent trials | It pings the suspect during each poll |
 | The strict health check failed after 4 rounds | With 60% of the PUTs reset, nodes failed it now and then | After an error it takes 3 s |
 
 ## Costs

@@ -40,9 +40,11 @@ All in the simulator, unless stated.
 | An idle log's last latency counts as the node's delay | With zones it gets no new sample, so on real processes a returned node never asked for shards | An idle log bucket reports the latency of its identity reads |
 | The log's latency always counts in a round | On SeaweedFS, a joining node was found slow from two old heartbeats | Only while it has commits |
 | A recovery excuses any delay | After the loss of a zone on 40 machines, two nodes with stolen processors had 4-10 times their peers' log latency, and their responses waited 200-290 ms for a core. They kept their shards, and commits failed for 37 s | A backlog fills only the link. So a node whose foreground pool wakes later than a peer commits has the strict limit, also for relief. This has run only in the simulator |
+| The probes are blobs, and the first reply of any peer counts | A stall of all nodes' log uploads, or of half of all requests, drained the only busy node in 7 of 46 independent trials on real processes, and in 12 of 12 seeds | The probes are log objects, and a round is slow only if all fast peers succeed in time |
 | Light throttling starts a recovery of 60 s | A node that slowed down just before the first refusals kept its shards for a minute, in 1 of 16 seeds | 30 s |
 
 ## Costs
 
 - A node that can carry half a share now has none or all. It is tried again after 25 s, 100 s, 7 minutes and then every 27 minutes, and each trial costs the tail a few seconds.
+- A round counts for at most 100 ms, and a fast first round ends a check. So a process that stops for 450 ms in every 500 ms was not drained in 40 s. That is open.
 - The busiest node suspends its paced transfers in a check. So a link that carries its log but not its checkpoints, and is fast for 64 KiB, first makes it give load to others, and is drained only once a peer is busier.

@@ -76,4 +76,5 @@ The kill's seal had 13 MB of slots. Five other seals of a kill took 0.3-0.55 s. 
 |---|---|---|
 | The seal was one flow in the window, beside the replay | It took 0.55-0.8 s | Each slot is a flow |
 | The pace of resumed requests grew with its use, like an import's | After a hang all shards are ready at once, and the p99 was 102 ms | A constant pace: 48 ms, measured together with the row above |
+| The window's minimum followed the latency alone | In 1 of 1,580 seeds a node that had started with a faulty clock claimed no shard. Latencies of 0 make the limit 0, which is the probable cause | At least one download |
 | The window applied to all page fetches | 1,500 cold updates of one database took 7 s, against 1.6 s | Only during a takeover. The window was not full in that time: dry runs had stopped, probably because later writes held all their permits. Those are now taken in the order of arrival |
