@@ -85,8 +85,6 @@ pub async fn run_lost_catalog_block() -> Result<(), Failure> {
     let mut config = ClusterConfig::new(1, 1, 1);
     (config.node.snapshot_period, config.node.catalog_block_bytes) =
         (Duration::from_millis(200), 400);
-    // After a record of its usage, the claim itself would need a database's block.
-    config.node.usage_period = Duration::from_hours(24);
     let (cluster, shard) = (Cluster::new(config), ShardId(0));
     cluster.start_machines(1).await?;
     let models = create_databases(&cluster).await?;

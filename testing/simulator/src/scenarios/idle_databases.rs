@@ -81,9 +81,7 @@ async fn restart_with_empty_cache(cluster: &Cluster) -> Result<(), Failure> {
 
 /// A block has a flipped bit, or the bytes of another block. Only its database fails, and with the key of the pack.
 pub async fn run_corrupt_catalog_block() -> Result<(), Failure> {
-    // After a record of its usage, the claim itself would need a database's block.
-    let (cluster, names) =
-        create_catalog(150, |config| config.usage_period = Duration::from_hours(24)).await?;
+    let (cluster, names) = create_catalog(150, |_| {}).await?;
     let ranges = read_ranges(&cluster).await?;
     require(ranges.len() == 3 && ranges.concat() == names, || {
         format!("the ranges are {ranges:?}")
