@@ -38,7 +38,6 @@ The machine was saturated, so the times are upper bounds, and the latencies (a w
 
 | `--tail-databases` | 10,000 | 500,000 | 2,000,000 |
 |---|---|---|---|
-| Until ready, after a kill and with empty caches | 0.06 s | 0.27 s | 0.28 s |
 | Peak resident size in the run | 910 MB | 1,106 MB | 1,190 MB |
 | Manifest bytes | 2.4 MB | 4.2 MB | 7.5 MB |
 | Uploaded bytes per payload byte of the standard workload | 2.95 | 3.08 | 3.16 |
@@ -50,16 +49,29 @@ A release build, with the whole standard load beside the tail (`long-tail --loca
 
 | `--tail-databases` | 10,000 | 2,000,000 |
 |---|---|---|
-| Until ready, after a kill and with empty caches | 0.23 s | 0.15 s |
 | Peak resident size | 1,279 MB | 1,404 MB |
 | Uploaded bytes per payload byte | 2.91 | 3.02 |
 | p99 of the floor; of a warm commit | 13.3; 25.2 ms | 14.9; 27.4 ms |
 | p99 of a first commit; a first query; a creation | 29; 19; 22 ms | 46; 34; 26 ms |
 
-So the difference between the starts is below this machine's noise. A first commit takes three round trips in a row: the block, the layer and the log.
+A first commit takes three round trips in a row: the block, the layer and the log.
 
 With 1,000,000 on each of two nodes, the longest commit after a kill took 1.04 s, with the detection. The run with 10,000 is no baseline, since the machine was overloaded then.
 On the survivor, pages of 10, 1,000 and 10,000 names took 20-42, 28-217 and 876 ms. A page with a prefix or a start read one block for each shard that lacked it in its cache, and about one for each further 80 names.
+
+With default settings, on virtual machines of 8 cores that also ran the store and the generator, once each:
+
+| `--tail-databases` | 10,000 | 2,000,000 |
+|---|---|---|
+| Peak resident size | 1,280 MB | 1,438 MB |
+| Uploaded bytes per payload byte | 2.65 | 2.70 |
+| Longest commit after a kill, with two nodes (`--kill-at`) | 1.04 s | 1.12 s |
+| p99 of the floor; of a warm commit | | 10.9; 14.7 ms |
+| p99 of a first commit; a first query; a creation | | 33.3; 21.7; 23.9 ms |
+
+On a machine whose host took its cores, with a floor of 35 ms, the last four were 65, 99, 71 and 73 ms.
+
+**A wrong measurement.** Earlier figures for a cold start, 0.06-0.28 s and later up to 7.4 s, timed the removal of the cache directory and the spawn of the process, but not the node's start.
 
 ## Eviction
 
@@ -75,7 +87,7 @@ that is over the budget lowers each shard to an equal share. Names hash evenly, 
 `db check` and `db migrate` held every description of the listing. Reading each history again in a second pass would need no storage, but a further request
 for each database, so the names go to a temporary file. A migration also kept the name of every database in which it had succeeded.
 
-`db check` peaked at 53 MiB for 10,175 databases and at 58 MiB for 111,111. `verify` peaked at 422 MiB for 25,000, and at 541 MiB in the first 240 s for 2,000,000, after which it was stopped. It needs a GET for each database.
+`db check` peaked at 53 MiB for 10,175 databases and at 58 MiB for 111,111. `verify` peaked at 422 MiB for 25,000, and at 541 MiB in the first 240 s for 2,000,000, after which it was stopped. It needed a GET for each database. Now it sorts them by their packs and fetches adjacent ones together, and took 23 s for 2,000,000.
 
 ## Limits
 

@@ -78,7 +78,8 @@ One scan of 4.35 GB through an empty cache, on a link of 200 MB/s, which needs 2
 | Loaded whole | 16 GiB | 29.0 s |
 
 Those runs hid that the download and the scan took turns: the window moved only at a miss, and each round waited for its last request. On a machine of 8 slower cores, 4 GB took 46.7 s for a download of 15 s.
-A scan's entry into its next region now moves the window too, and up to four rounds overlap. A scan of 1 GB with `--disk-cache 2GiB`, whose download needs 3.7 s, fell from 9.0-9.4 s to 4.8 s on a busy machine.
+A scan's entry into its next region now moves the window too, and up to four rounds overlap. A scan of 1 GB with `--disk-cache 2GiB`, whose download needs 3.7 s, fell from 9.0, 9.4 and 7.6 s to 4.8 and 6.8 s on a busy machine.
+On eight quiet cores, 4 GB then took 17.4 s, of which its 3.0 GB on the link need 15 s (`flotilla-load scans --cold`, once).
 
 ## A scan of scattered pages
 
@@ -91,6 +92,7 @@ An update takes its overflow pages from the free list, and a split its leaf, so 
 | **Read ahead in the B-tree** | Chosen. Misses of adjacent children of an interior page fetch up to 128 further ones, with their overflow pages if the transaction reads any |
 
 The first window restarted at one leaf after cached ones and in each interior page, and the simulator's `scan-of-scattered-pages` then exceeded its 10 s. Each page still costs a block of 32 KiB.
+The final check of 12 minutes of the aged load now takes 256 s, where an earlier one was stopped after 11 minutes. That is still far above the download, and was not profiled.
 A scan through an index gets the index's leaves in advance, but not its rows.
 
 ## Bugs found

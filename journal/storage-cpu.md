@@ -53,7 +53,7 @@ after 90 s of the model below. The least time is that of the pass alone on a cor
 | Compress 3.4 pages for a layer | 14 KB to 9 KB | 8 | 15 | It saves more in uploads, merges and the cache |
 | Read the pages, of which about two are only on the cache disk | | 8 | 27 | Updates choose random rows of more data than memory |
 | Merge | 7 KB | 6 | 10 | A region may hold twice its pages |
-| Upload segments and layers, and write layers to the cache disk | 23 and 17 KB | 12 | 31 | Half is the kernel's TCP on loopback |
+| Upload segments and layers, and write layers to the cache disk | 23 and 17 KB | 12 | 31 | Most of it is in the kernel |
 | The rest of snapshots | | | 10 | |
 | **Sum** | 6 uploaded bytes for each of payload | **About 45** | **117** of 241 | |
 
@@ -86,6 +86,7 @@ Once each, on cores of their own beside a busy machine:
 | SQLite zeroes the free space of changed pages, where replaced rows had stayed | Layers are 19% smaller and compress 22% faster. Records are 2% smaller, but 13% larger before compression |
 
 On eight cores of a quiet machine, a closed loop with Zipf exponent 0.8 and 80% inserts then reached 27,800 commits a second at 269 µs. An open loop of 28,000 with 60% updates fell to 23,000.
+For 30 s, 20,000 with 60% updates had a p99 of 19.1 ms, and 24,000 with 80% inserts one of 23.2 ms. Each ran once, with 2,000 databases.
 On 16 cores, checkpoints kept up with 50,000 for six seconds and with 40,000 after that, at 400 MB/s of layers, and the processor was the limit.
 
 ### What failed
