@@ -217,6 +217,8 @@ impl Execution {
         let error = match self.wait_unless_abandoned(load).await? {
             Ok(lease) => return Ok(lease),
             Err(PageError::Timeout(_)) => return Err(Failure::Moved),
+            // The next owner may have deleted the catalog block.
+            Err(_) if !self.shard.is_serving() => return Err(Failure::Moved),
             Err(error) => error,
         };
         let failure = Box::pin(self.report_page_failure(error.to_string())).await;
