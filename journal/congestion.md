@@ -5,7 +5,7 @@
 ## Problem
 
 On separate machines a takeover took 5-10 s or more, and on one machine 1 s. Six nodes with 25 shards each, at full
-load, reproduced it ([machines](../docs/fleet.md)). Metrics and TCP counters, sampled every 250 ms, showed:
+load, reproduced it ([machines](earlier-figures.md#machines)). Metrics and TCP counters, sampled every 250 ms, showed:
 
 - After a kill, commits took over 10 s, and were slow for 16 s. The dead node's store process retransmitted up to
   4,000 segments a second. One successor fetched its sections for 6.3 s.

@@ -48,7 +48,7 @@ Three nodes of 3 cores, 10,000 databases each, 20 s, in turn; µs per commit:
 
 ## What remains
 
-[The capacity figures](../docs/performance.md#capacity-per-core) have these misses.
+[The capacity figures](earlier-figures.md#capacity-per-core) have these misses.
 
 - **15,000 commits/s on 4 cores** use 73% of them. The cost grows with the data, from 149-182 µs in runs of 20 s to 194 µs over 120 s.
   The profile is flat: socket writes 10%, the log thread 9%, the map of changed pages 6.5%, compression 5.4%, JSON 3.5%.

@@ -1,6 +1,6 @@
 # The fleet
 
-The system had run only with a few nodes on one machine. `docs/fleet.md` has the machines and the final
+The system had run only with a few nodes on one machine. [earlier-figures.md](earlier-figures.md#forty-machines-on-one-bucket) has the machines and the final
 figures. There was time for two 40-node fault runs, so the changes between them were measured together,
 not one by one.
 
@@ -82,7 +82,7 @@ Five runs on six nodes came first, at 4-9 core-hours each against 116 for this o
 above, the saturated link and the uneven orphans were right. Nothing was specific to a power loss: on six nodes
 its longest commit was 3.6 s, and that of a cut from the store 3.7 s.
 
-Nodes had 6 vCPUs instead of 4, because with 4 the tunnel and the node used 55-75% before any fault. `docs/fleet.md`
+Nodes had 6 vCPUs instead of 4, because with 4 the tunnel and the node used 55-75% before any fault. [earlier-figures.md](earlier-figures.md#forty-machines-on-one-bucket)
 has the results. The backlog of a power loss cleared in 7 s instead of 26 s, and that of a destroyed machine in 4 s
 instead of 17 s. A kill and the cuts did not clearly improve, and steady p99 was worse. No watcher completed more
 than two of the 13 seals. The first sealer of one log never finished, and another took 6 s.
@@ -100,7 +100,7 @@ Mistakes in the rig:
 
 ## Forty network namespaces
 
-The whole list of faults then ran twice on one machine, with the changes of [Congestion](congestion.md). `docs/fleet.md`
+The whole list of faults then ran twice on one machine, with the changes of [Congestion](congestion.md). [earlier-figures.md](earlier-figures.md#forty-machines-on-one-bucket)
 has the second run. The first had 9,000 commits a second, which saturated the machine, and its load ended before the
 last restarts. Its longest commits were 1.3 s after the kill and the pause, 1.9 s after the cut from the store, and 5.3 s
 after 13 kills. Neither run fenced a healthy node or lost a commit.
@@ -112,7 +112,7 @@ failed none, with a p99 of 3.9 s. So the longer grace period rests on those mach
 ## After the controllers were replaced
 
 The released build had p99 144 and 791 ms in the runs above, with 0.2% refused in the second. Each run below had other
-machines, so only the path floor makes them comparable. `docs/fleet.md` has the last one.
+machines, so only the path floor makes them comparable. [earlier-figures.md](earlier-figures.md#forty-machines-on-one-bucket) has the last one.
 
 | Build | Nodes | Steady commit p99 | Path floor p99 | Faults |
 |---|---|---|---|---|
@@ -165,7 +165,7 @@ Open:
 
 ## With paced moves and a cache that survives a restart
 
-`docs/fleet.md` has the last four of five runs on one set of machines. The first, at `9915cc2`, had a p99 of 77 ms (bare PUT 32 ms), 2.5 moves a second, 2.5 s after
+[earlier-figures.md](earlier-figures.md#forty-machines-on-one-bucket) has the last four of five runs on one set of machines. The first, at `9915cc2`, had a p99 of 77 ms (bare PUT 32 ms), 2.5 moves a second, 2.5 s after
 13 kills, and drains of 4.8-5.4 s. Its single kill hit a node that had shed all shards. The 8.3 s after 13 kills did not recur in three runs. Since then, a replay no longer
 stops all prefetches, and cancelled prefetches no longer delay others ([pacing.md](pacing.md#cancelled-downloads)), but no run shows that either was the cause.
 

@@ -2,7 +2,7 @@
 """Computes the path floor of a run from the output of probe_network.py.
 
 It is the sum of a round trip from a generator to a node, one between nodes, and a bare PUT from a
-node, without the slowest tenth of the nodes' machines. See docs/fleet.md.
+node, without the slowest tenth of the nodes' machines. See README.md.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Lists the periods of a flotilla-load report in which commits waited on most nodes.
 
 Every node forwards to every owner, so a takeover or a move shows on most nodes, while a commit
-that waits behind an import shows on few. See docs/fleet.md.
+that waits behind an import shows on few. See README.md.
 """
 
 import argparse

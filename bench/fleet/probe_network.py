@@ -2,7 +2,7 @@
 """Measures the network from one machine during a run, and prints the samples as JSON lines.
 
 Round trips are those of TCP handshakes as the kernel timed them, so they include no work of a node
-or of the store. The floor is a bare PUT to the test store. See docs/fleet.md.
+or of the store. The floor is a bare PUT to the test store. See README.md.
 """
 
 import argparse
