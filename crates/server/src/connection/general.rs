@@ -5,10 +5,13 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use axum::extract::Request;
+use axum::http::Version;
+use axum::http::header::CONNECTION;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -35,7 +38,12 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
     {
         // The body of each response has a clone, which hyper drops once it has buffered the last byte.
         let response_guard = &Arc::new(());
+        // Hyper can be pending between its last response and the close, so such a connection stays with it.
+        let may_close = &AtomicBool::new(false);
         let service = service_fn(|request: Request<Incoming>| {
+            let mut options = request.headers().get_all(CONNECTION).iter();
+            let is_persistent = request.version() == Version::HTTP_11
+                && options.all(|option| option.as_bytes().eq_ignore_ascii_case(b"keep-alive"));
             status.set_phase(Phase::Serving);
             status.has_unread_body.store(!request.body().is_end_stream(), Relaxed);
             let request = request
@@ -44,6 +52,8 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
                 let response = (self.handle_request)(request).await;
                 let (response, guard) =
                     (self.finish_response(response, status).await, response_guard.clone());
+                may_close
+                    .store(!is_persistent || response.headers().contains_key(CONNECTION), Relaxed);
                 let keep_guard = move |error| (error, &guard).0;
                 Ok::<_, Infallible>(response.map(|body| body.map_err(keep_guard)))
             }
@@ -56,6 +66,7 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
             .with_upgrades();
         let wait_until_idle = poll_fn(|context| match connection.poll_unpin(context) {
             Poll::Ready(result) => Poll::Ready(Some(result)),
+            Poll::Pending if may_close.load(Relaxed) => Poll::Pending,
             Poll::Pending if status.is_idle() && Arc::strong_count(response_guard) == 1 => {
                 Poll::Ready(None)
             }

@@ -1,8 +1,10 @@
 //! Checks that a client cannot tell which of the two implementations of HTTP has served it.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
@@ -14,9 +16,10 @@ use futures::{StreamExt, stream};
 use proptest::prelude::*;
 use proptest::sample::select;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::http::HttpService;
+use super::pipelines::parse_request;
 use super::socket::{ClientSocket, SocketStatus};
 
 const PIPELINE: &str = "POST /v2/pipeline HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}";
@@ -37,6 +40,19 @@ async fn echo_request(request: Request) -> Response {
             sleep(STEP).await;
             std::io::Result::Ok(chunk)
         })),
+        "/late-end" => {
+            let mut pending_count: u8 = parts.uri.query().unwrap().parse().unwrap();
+            Body::from_stream(stream::once(ready(Ok(text))).chain(stream::poll_fn(
+                move |context| {
+                    let Some(count) = pending_count.checked_sub(1) else {
+                        return Poll::Ready(None::<std::io::Result<String>>);
+                    };
+                    pending_count = count;
+                    context.waker().wake_by_ref();
+                    Poll::Pending
+                },
+            )))
+        }
         _ => text.into(),
     })
 }
@@ -94,7 +110,8 @@ fn generate_request() -> impl Strategy<Value = String> {
         1 => select(&[
             "POST /v2/pipeline HTTP/1.0",
             "POST /stream?/v2/pipeline HTTP/1.1",
-    "POST /v2/pipeline?a=b HTTP/1.1",
+            "POST /v2/pipeline?a=b HTTP/1.1",
+            "POST /db//v2/pipeline HTTP/1.1",
             "POST http://host/v2/pipeline HTTP/1.1",
             "POST /db/<a>/v2/pipeline HTTP/1.1",
             "\r\nPOST /v2/pipeline HTTP/1.1",
@@ -195,4 +212,35 @@ async fn running_pipeline_is_dropped_by_a_disconnection_but_not_by_the_next_requ
             expected_count as usize
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_closes_after_its_last_streamed_response() {
+    let token = CancellationToken::new();
+    let service = HttpService {
+        handle_request: echo_request,
+        is_fenced: &|| false,
+        stop_accepting: &token,
+        close_idle: &token,
+    };
+    for head in ["HTTP/1.0", "HTTP/1.1\r\nConnection: close"] {
+        for pending_count in 0..4 {
+            let (server, mut client) = duplex(4096);
+            let request = format!("GET /late-end?{pending_count} {head}\r\n\r\n");
+            let run_client = async move {
+                client.write_all(request.as_bytes()).await.unwrap();
+                timeout(100 * STEP, client.read_to_string(&mut String::new())).await.is_ok()
+            };
+            let (_, is_closed) = tokio::join!(service.serve_stream(server), run_client);
+            assert!(is_closed, "{head:?} with pending_count {pending_count} stays open");
+        }
+    }
+}
+
+#[test]
+fn pipeline_without_a_database_name_is_left_to_hyper() {
+    let is_bypassed = |name: &str| {
+        parse_request(&PIPELINE.replace("/v2", &format!("/db/{name}/v2")).into()).is_some()
+    };
+    assert_eq!((is_bypassed("shop"), is_bypassed("")), (true, false));
 }

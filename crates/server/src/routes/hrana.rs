@@ -77,7 +77,10 @@ fn route_sql(route: SqlRoute) -> MethodRouter<Arc<ServerState>> {
 pub fn is_pipeline_path(path: &str) -> bool {
     let prefix = path.strip_suffix("/v2/pipeline").or_else(|| path.strip_suffix("/v3/pipeline"));
     prefix.is_some_and(|prefix| {
-        prefix.is_empty() || prefix.strip_prefix("/db/").is_some_and(|name| !name.contains('/'))
+        prefix.is_empty()
+            || prefix
+                .strip_prefix("/db/")
+                .is_some_and(|name| !name.is_empty() && !name.contains('/'))
     })
 }
 
