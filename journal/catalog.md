@@ -72,6 +72,7 @@ With default settings, on virtual machines of 8 cores that also ran the store an
 On a machine whose host took its cores, with a floor of 35 ms, the last four were 65, 99, 71 and 73 ms.
 
 **A wrong measurement.** Earlier figures for a cold start, 0.06-0.28 s and later up to 7.4 s, timed the removal of the cache directory and the spawn of the process, but not the node's start.
+From its spawn after a kill to its first healthy response, with an empty cache, a node took 0.61-0.65 s with 10,000 databases and 0.63-0.65 s with over 1,950,000 (three times each, at a load average of 15). It then had 130 and 220-240 MB.
 
 ## Eviction
 
