@@ -29,7 +29,23 @@ Each step is two generations. An old replica enters the first with an unknown st
 ## A pull that never ends
 
 libSQL asks for frames until it gets none. A request takes about 10 ms, so on a database with a commit in each of them it would never stop, and its next request looks like a new pull, which must get the newest commit.
-Remembering the last response on the connection fails behind a proxy that shares connections. Instead, the fourth response in a row ends at a count that no other replica has, and the next request from there gets no frame.
+
+| Option | Result |
+|---|---|
+| Remember the last response on the connection | Fails behind a proxy that shares connections |
+| For 2 s, answer the request after a fourth response with no frame | Built and removed. If that request was lost, the next pull's first one got its answer: a successful `sync()` showed 310 where 410 was acknowledged |
+| **Send no frame only to a replica that has what was durable at the request's arrival, and fail after 64 responses** | Never wrong. A distant replica of a busy database gets errors |
+
+Frames are planned after the log's upload and the confirmation, from the durable version, so only the page reads and the client's turnaround count. The error has status 409, which the client does not retry.
+From the third response on, each ends at a count that no other replica has, which identifies the pull's round. A full generation would forget the round, so it also fails such a pull.
+
+The stock JavaScript client pulled in a loop, through a relay with a delay, while single-row commits arrived at random times. One node of the test profile, the standard store and `--history-retention=1m`, 6 to 16 s for each rate, once. No successful pull lacked a commit.
+
+| Delay | Commits a second | Failed pulls | Median pull |
+|---|---|---|---|
+| None | 100, 1,000, 3,000 | 0 of 195, 160 and 144 | 21, 23, 32 ms |
+| 10 ms | 100, 200, 300, 500 | 0 of 105, 0 of 40, 1 of 16, 7 of 8 | 65, 217, 646, 1,337 ms |
+| 50 ms | 22, 39, 62, 102 | 0 of 78, 0 of 30, 0 of 13, 5 of 5 | 179, 425, 1,518, 3,960 ms |
 
 ## What the stock clients do
 

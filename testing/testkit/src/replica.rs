@@ -124,34 +124,37 @@ impl Replica {
                 .into();
             (self.generation, page_count) = (generation, self.file.len() / PAGE_BYTES);
         }
-        loop {
-            let start = self.frame_count + 1;
-            let response = self
-                .send_get(client, &format!("sync/{}/{start}/{}", self.generation, start + 128))
-                .await?;
-            if response.status == 400 {
-                if response.parse_json()?["generation"]
-                    .as_u64()
-                    .with_context(|| response.get_text())?
-                    <= self.generation
-                {
-                    return Ok(page_count);
-                }
-                (self.generation, self.frame_count) = (self.generation + 1, 0);
-                continue;
-            }
-            let mut committed_count = 0;
-            for frame in response.require_success()?.body.chunks(FRAME_HEADER_BYTES + PAGE_BYTES) {
-                let read_field = |offset: usize| {
-                    u32::from_be_bytes(std::array::from_fn(|index| frame[offset + index])) as usize
-                };
-                ensure!(committed_count == 0, "a frame follows the commit");
-                self.write_page(read_field(0) - 1, &frame[FRAME_HEADER_BYTES..]);
-                committed_count = read_field(4);
-                (self.frame_count, page_count) = (self.frame_count + 1, page_count + 1);
-            }
-            ensure!(committed_count != 0, "the response has no commit");
-            self.file.resize(committed_count * PAGE_BYTES, FILLER_BYTE);
+        while let Some(frame_count) = self.request_frames(client).await? {
+            page_count += frame_count;
         }
+        Ok(page_count)
+    }
+
+    /// Sends one request of libSQL's pull. Returns the number of frames, or `None` if the pull has ended.
+    pub async fn request_frames(&mut self, client: &Client) -> Result<Option<usize>> {
+        let start = self.frame_count + 1;
+        let route = format!("sync/{}/{start}/{}", self.generation, start + 128);
+        let response = self.send_get(client, &route).await?;
+        if response.status == 400 {
+            let generation = response.parse_json()?["generation"].as_u64();
+            if generation.with_context(|| response.get_text())? <= self.generation {
+                return Ok(None);
+            }
+            (self.generation, self.frame_count) = (self.generation + 1, 0);
+            return Ok(Some(0));
+        }
+        let mut committed_count = 0;
+        for frame in response.require_success()?.body.chunks(FRAME_HEADER_BYTES + PAGE_BYTES) {
+            let read_field = |offset: usize| {
+                u32::from_be_bytes(std::array::from_fn(|index| frame[offset + index])) as usize
+            };
+            ensure!(committed_count == 0, "a frame follows the commit");
+            self.write_page(read_field(0) - 1, &frame[FRAME_HEADER_BYTES..]);
+            committed_count = read_field(4);
+            self.frame_count += 1;
+        }
+        ensure!(committed_count != 0, "the response has no commit");
+        self.file.resize(committed_count * PAGE_BYTES, FILLER_BYTE);
+        Ok(Some(self.frame_count + 1 - start))
     }
 }

@@ -233,6 +233,49 @@ async fn concurrent_pulls_of_a_busy_database_end_and_have_each_acknowledged_comm
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pull_after_an_interrupted_one_has_each_acknowledged_commit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let [_, mut replica] = create_replicas();
+    pull_and_compare(&mut replica, &client).await;
+    for request_count in 1..=8 {
+        for _ in 0..request_count {
+            client.execute_sql("app", &[INSERT]).await.unwrap();
+            replica.request_frames(&client).await.unwrap();
+        }
+        client.execute_sql("app", &[INSERT]).await.unwrap();
+        pull_and_compare(&mut replica, &client).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pull_with_a_commit_before_each_request_fails_and_the_next_one_continues() {
+    // The second case fills its generation before the limit of rounds.
+    for (page_count, expected_rounds) in [(1, 64..=64), (1000, 3..=20)] {
+        let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+        insert_pages(&client, page_count).await;
+        let ([_, mut replica], mut round_count) = (create_replicas(), 0);
+        pull_and_compare(&mut replica, &client).await;
+        let error = loop {
+            client
+                .execute_sql("app", &["UPDATE items SET value = randomblob(4000)"])
+                .await
+                .unwrap();
+            match replica.request_frames(&client).await {
+                Ok(frame_count) => assert!(frame_count.is_some(), "the pull lacks a commit"),
+                Err(error) => break error.to_string(),
+            }
+            round_count += 1;
+            assert!(round_count <= *expected_rounds.end(), "the pull does not end");
+        };
+        assert!(
+            error.contains("REPLICA_BEHIND") && expected_rounds.contains(&round_count),
+            "{error}"
+        );
+        pull_and_compare(&mut replica, &client).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn full_generation_is_followed_by_another() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     insert_pages(&client, 1500).await;

@@ -91,9 +91,19 @@ impl Execution {
         max_wait: Duration,
     ) -> Result<PullReply, Failure> {
         let (executor, deadline) = (self.executor.clone(), self.arrival_time + max_wait);
+        // libSQL's pull ends only if no commit becomes durable between this plan and its next request. So its first
+        // plan only tests the position, and its frames are planned after all waits.
+        let mut are_frames_deferred = matches!(position, ReplicaPosition::Frames(_));
         let plan = loop {
-            let plan = self.shard.plan_sync(&self.request.database, id, position, max_page_count);
+            let page_limit = if are_frames_deferred { 0 } else { max_page_count };
+            let plan = self.shard.plan_sync(&self.request.database, id, position, page_limit);
             match self.check(plan).await? {
+                SyncPlan::TooManyPages if are_frames_deferred => {
+                    self.wait_until_shard_is_durable().await?;
+                    self.confirm_ownership().await?;
+                    are_frames_deferred = false;
+                    continue;
+                }
                 SyncPlan::Pages { pages, .. }
                     if pages.get_count() == 0
                         && executor.runtime.get_monotonic_time() < deadline => {}
@@ -101,13 +111,23 @@ impl Execution {
             }
             self.wait_unless_abandoned(executor.runtime.sleep(WAIT_INTERVAL)).await?;
         };
-        self.wait_until_shard_is_durable().await?;
+        if !matches!((position, &plan), (ReplicaPosition::Frames(_), SyncPlan::Pages { .. })) {
+            self.wait_until_shard_is_durable().await?;
+        }
         // The access is checked after the pin, so the version precedes a revocation, an expiry and a block.
         self.check_access_to_response(id).await?;
         let (pin, revision, pages) = match plan {
             SyncPlan::Pages { pin, revision, pages } => (pin, revision, pages),
             SyncPlan::TooManyPages => return Ok(PullReply::NeedsTransfer),
             SyncPlan::EndOfGeneration(generation) => return Ok(PullReply::Generation(generation)),
+            SyncPlan::TooManyRounds => {
+                let message = format!(
+                    "database {} had new commits at each request of this sync; the replica keeps the frames \
+                     that it has received, and the next sync continues from them",
+                    self.request.database
+                );
+                return Err(NodeError::new(ErrorCode::ReplicaBehind, message).into());
+            }
             SyncPlan::ForeignPosition => {
                 let message = format!(
                     "the replica is not one of database {}, or has commits that the database has lost; delete its files",

@@ -53,6 +53,7 @@ pub enum ErrorCode {
     SqliteConstraint,
     UnsafeRequest,
     TimestampOutOfRange,
+    ReplicaBehind,
 }
 
 impl ErrorCode {

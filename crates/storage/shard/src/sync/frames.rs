@@ -3,7 +3,6 @@
 //! There is no WAL to count in. Each response is padded to end at a count that has no other meaning.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use flotilla_pages::Version;
 use serde::{Deserialize, Serialize};
@@ -17,11 +16,10 @@ const MAX_GENERATION_LAG: u32 = 1 << 16;
 const SUCCESSOR_COUNT: u64 = 16;
 /// A generation ends at twice the database's pages plus this many frames, which truncates each replica's WAL.
 const SURPLUS_FRAME_COUNT: u32 = 16_384;
-/// A client pulls until it gets no frame, which on a busy database is never. So the response of this round ends at a
-/// count of its own, whose next request gets none.
-const LAST_ROUND: u8 = 4;
-/// A request after this time may be that of a later pull, if the client's last one has failed.
-const LAST_ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client pulls until it gets no frame, which on a busy database is never. Its request after this round fails.
+const MAX_ROUND: u8 = 64;
+/// A response of a later round ends at a count of its own, so that no other replica resets its round.
+const MAX_SHARED_ROUND: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FramePosition {
@@ -57,9 +55,8 @@ struct Target {
     transaction_id: u64,
     /// The responses that have ended here, less those that have started here.
     replica_count: u32,
-    /// The responses with frames that a replica has got in a row, until its next request.
+    /// The responses with frames that a replica has got in a row, or 0 after the end of its pull.
     round: u8,
-    response_time: Duration,
 }
 
 pub(super) struct FramePositions {
@@ -75,19 +72,15 @@ impl FramePositions {
     pub fn new(generation: Generation, transaction_id: u64) -> Self {
         let position =
             FramePosition { generation: generation.get_number_for_export(), frame_count: 0 };
-        let target = Target {
-            transaction_id,
-            replica_count: u32::MAX,
-            round: 0,
-            response_time: Duration::ZERO,
-        };
+        let target = Target { transaction_id, replica_count: u32::MAX, round: 0 };
         Self { generation, targets: [(position, target)].into(), used_counts: [vec![1], vec![1]] }
     }
 
-    /// Drops the targets that no replica has, and those from before the known changes.
+    /// Drops the targets that no replica has, and those from before the known changes that count no round.
     pub fn remove_unused(&mut self, first_transaction_id: u64) {
         self.targets.retain(|_, target| {
-            target.replica_count > 0 && target.transaction_id >= first_transaction_id
+            target.replica_count > 0
+                && (target.transaction_id >= first_transaction_id || target.round > 0)
         });
     }
 
@@ -104,15 +97,14 @@ impl FramePositions {
         words[index] |= 1 << (position.frame_count % u64::BITS);
     }
 
-    /// Returns the frames that bring a replica to `version`, or `None` if the generation is full. `list_pages` returns
-    /// the changes after a transaction. The error is a plan without frames.
+    /// Returns the frames that bring a replica to the durable `version`, or `None` if the generation is full.
+    /// `list_pages` returns the changes after a transaction. The error is a plan without frames.
     pub fn plan_step(
         &mut self,
         start: FramePosition,
         version: &Version,
         list_pages: impl FnOnce(Option<u64>) -> PageList,
         max_page_count: u32,
-        now: Duration,
     ) -> Result<Option<PageList>, SyncPlan> {
         if start.generation < self.generation.0 {
             return Err(SyncPlan::EndOfGeneration(self.generation.0));
@@ -121,38 +113,44 @@ impl FramePositions {
         }
         let (mut source_id, mut round) = (None, 1);
         if let Some(source) = self.targets.get_mut(&start) {
-            let is_last_round =
-                source.round == LAST_ROUND && now < source.response_time + LAST_ROUND_TIMEOUT;
-            if is_last_round || source.transaction_id == version.transaction_id {
+            // The target of an export may be a commit that is not yet durable.
+            if source.transaction_id >= version.transaction_id {
                 source.round = 0;
                 return Err(SyncPlan::EndOfGeneration(start.generation));
             }
-            (source_id, round) = (Some(source.transaction_id), source.round % LAST_ROUND + 1);
+            (source_id, round) = (Some(source.transaction_id), source.round + 1);
         }
         let mut pages = list_pages(source_id);
         let is_available = |end: &FramePosition| match self.targets.get(end) {
             Some(target) => {
                 target.transaction_id == version.transaction_id
-                    && target.round.max(round) < LAST_ROUND
+                    && target.round.max(round) <= MAX_SHARED_ROUND
             }
             None => !self.is_used(*end),
         };
         let max_count = version.page_count.saturating_mul(2).saturating_add(SURPLUS_FRAME_COUNT);
         let mut ends = (start.frame_count + pages.get_count()..=max_count)
             .map(|frame_count| FramePosition { frame_count, ..start });
-        let Some(end) = ends.find(is_available) else { return Ok(None) };
+        let end = match ends.find(is_available) {
+            Some(end) if round <= MAX_ROUND => end,
+            // A new generation forgets the round, so a long pull would never reach `MAX_ROUND`.
+            None if round <= MAX_SHARED_ROUND => return Ok(None),
+            _ => {
+                self.targets.entry(start).and_modify(|source| source.round = 0);
+                return Err(SyncPlan::TooManyRounds);
+            }
+        };
         pages.padding_count = end.frame_count - start.frame_count - pages.get_count();
         if pages.get_count() > max_page_count {
             return Err(SyncPlan::TooManyPages);
         }
         if let Some(source) = self.targets.get_mut(&start) {
-            (source.replica_count, source.round) = (source.replica_count.saturating_sub(1), 0);
+            source.replica_count = source.replica_count.saturating_sub(1);
         }
         let replica_count =
             self.targets.get(&end).map_or(1, |target| target.replica_count.saturating_add(1));
         let transaction_id = version.transaction_id;
-        self.targets
-            .insert(end, Target { transaction_id, replica_count, round, response_time: now });
+        self.targets.insert(end, Target { transaction_id, replica_count, round });
         self.mark_as_used(end);
         Ok(Some(pages))
     }

@@ -65,12 +65,15 @@ impl PageList {
     }
 }
 
-/// It may be shown after `Shard::wait_until_durable`.
+/// It may be shown after `Shard::wait_until_durable`. The `Pages` for a position of frames are durable already.
 pub enum SyncPlan {
-    /// `pages` bring the replica to `pin`. They are none if it has that state.
+    /// `pages` bring the replica to `pin`, and are none if it has that state. Only a position of a revision gets a
+    /// `revision` that describes `pin`.
     Pages { pin: Arc<VersionPin>, revision: Revision, pages: PageList },
     /// The pages exceed `max_page_count`.
     TooManyPages,
+    /// Each of the replica's recent requests has found new commits. Its next request begins another pull.
+    TooManyRounds,
     /// The replica has all frames of its generation, and continues if this one is higher.
     EndOfGeneration(u32),
     /// No owner of this database has issued the position.
@@ -220,7 +223,14 @@ impl Shard {
         }
         let database = state.get_database(name, id)?;
         let (commit, stored_id) = (database.identify_commit(), database.stored.transaction_id);
-        let version = database.get_logged_version().clone();
+        let choice = match position {
+            ReplicaPosition::Revision(_) => VersionChoice::Logged,
+            ReplicaPosition::Frames(_) => VersionChoice::Durable,
+        };
+        // The durable LSN advances without the shard's lock, so the plan uses the version of its pin.
+        let pin = self.create_pin(&mut state, name, id, choice)?;
+        let version = pin.get_version().ok_or(ShardError::Stopped)?;
+        let database = state.get_database(name, id)?;
         let sync = database.sync.as_deref_mut().expect("the database has a generation");
         let issuer_id = *sync.id.get_or_insert_with(|| runtime.generate_random_u64());
         let pages = match position {
@@ -238,8 +248,7 @@ impl Shard {
                 let mut frames = sync.frames.take().expect("the generation has begun");
                 let list_pages =
                     |transaction_id| sync.list_pages(&version, stored_id, transaction_id);
-                let now = runtime.get_monotonic_time();
-                let step = frames.plan_step(position, &version, list_pages, max_page_count, now);
+                let step = frames.plan_step(position, &version, list_pages, max_page_count);
                 sync.frames = Some(frames);
                 match step {
                     Ok(pages) => pages,
@@ -249,14 +258,11 @@ impl Shard {
         };
         Ok(match pages {
             Some(pages) if pages.get_count() > max_page_count => SyncPlan::TooManyPages,
-            Some(pages) => {
-                let pin = self.create_pin(&mut state, name, id, VersionChoice::Logged)?;
-                SyncPlan::Pages {
-                    pin,
-                    revision: Revision { database_id: id, commit, issuer_id },
-                    pages,
-                }
-            }
+            Some(pages) => SyncPlan::Pages {
+                pin,
+                revision: Revision { database_id: id, commit, issuer_id },
+                pages,
+            },
             None => SyncPlan::EndOfGeneration(self.begin_generation(&mut state, name, id)?.0),
         })
     }
