@@ -105,3 +105,5 @@ We first suspected the read-ahead.
 Writes to scratch files are synchronous, and had a fifth of the node's CPU time in the first row. Overlapping them with the statement was not built: a failed write must leave its pages in memory.
 
 Beside the standard commits on 2,000 databases (`--neighbor-seconds 35`, 500 MB, the third build), the neighbours' p99 during each statement was 13.3 to 15.0 ms, against 13.4 ms afterward.
+
+At 5 GB on a virtual machine of 32 cores, the five statements took 20.7, 46.3, 46.7, 123.4 and 82.3 s before that change, and 25.9, 57.3, 45.6, 56.4 and 59.2 s after it, with more steal. Plain SQLite took 13.9, 42.7, 69.6, 36.6 and 102.9 s.

@@ -64,3 +64,8 @@ Standbys download as much as snapshots upload: 2.3 GB for 495,000 commits of the
 | Each successor leaves its smallest shards cold, up to 16 MiB | Chosen. That adds at most 0.3 s on 60 MB/s. By arithmetic, three nodes save about a tenth of the downloads, and 40 nearly all, since each successor has a fortieth of a node's data. Neither was measured |
 
 With `--zone`, or on a bucket slower than 20 ms, no shard stays cold. Most of the remaining cost was the wake-up of the disk's thread for each block, which [batches](page-cache.md) have removed.
+
+## The order of a working set
+
+A working set was in the order of its databases' last commits, and only neighbors in that list shared a request. At 18,000 commits a second on two nodes, standbys sent 79,831 GETs of 29 KB for 4,790 packs.
+The set is now sorted by pack and offset. That change was not timed alone. With the others of its time, the standard load's store requests fell from 0.43 to 0.36 for each commit.

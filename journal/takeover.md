@@ -109,7 +109,7 @@ bench/run-case rolling-restart --local 3 --databases 4000
 ### On limited links
 
 Each node has 60 MB/s to the store. The events follow ten minutes of the standard load, in the ten runs that
-[Performance](../docs/performance.md#limited-links) describes. No commit through a surviving node failed, and no node was found slow.
+[Performance](earlier-figures.md#limited-links) describes. No commit through a surviving node failed, and no node was found slow.
 
 | Event among three nodes | Nine runs | The run on a starved machine | Target |
 |---|---|---|---|
@@ -140,5 +140,5 @@ bench/run-case faults-six-nodes --events kill --interval 20s --idle-time 20s
 DURATION=300s bench/run-case busy-database --scale 2
 ```
 
-[Fleet](../docs/fleet.md#faults-at-full-load) has takeovers on separate machines. Cuts from peers, high loads and throttled snapshots
+[Fleet](earlier-figures.md#faults-at-full-load) has takeovers on separate machines. Cuts from peers, high loads and throttled snapshots
 were measured only on [0.1.0](released-figures.md#takeover).

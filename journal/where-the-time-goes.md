@@ -67,3 +67,34 @@ Three nodes, four stores and the generator on 12 cores without steal, at 4,500 c
 | **Total** | **11.56** | **13.37** | **14.86** | **15.62** | |
 
 Here a commit is within 7% of the limit, and waits for 93% of its time. So what remains on good machines is to serve more commits with each core.
+
+## Full size on one machine
+
+`bench/run-case whole-fleet` at `df4e7a6`, in turn with `f581fed`, three runs of 40 s each: four nodes, 400,000 databases, the store and the generator on 32 vCPUs without steal. Both builds saturated, and refused 23-25% of the 60,000 commits a second.
+The new one accepted 46,000, at 583-607 µs of node time each, with 5.5 cores for the generator. So here the machine was busy, and the limit of 32 cores allows about 390 µs.
+
+My first guess was the 20,000 active databases of each node. That was wrong: one node of 6 cores with as many took 217 µs at 15,000 commits a second, with a p99 of 17-23 ms and a flat profile. What remains is the hop of three in four commits,
+standbys, refusals, and vCPUs that probably share cores. Those were not separated. [The request path](request-path-structure.md) and [storage](storage-cpu.md) have the work that followed.
+
+## Forty nodes again
+
+`f3c7588` has the new request path, the takeover's download window, and the rule that a starved node also sheds during a recovery. The set-up was the same, but the machines were others: the median node lost 0.7 cores instead of 1.4, and
+the median log store 2.2 instead of 1.9. **So the two runs do not show a gain.** The least round trip was 2 ms, which lowers the limit to 15.3 and 18.4 ms.
+
+| ms | p50 | p90 | p99 | Mean of the slowest 1% | Their largest excess | Each owner's p99: half, 90%, last |
+|---|---|---|---|---|---|---|
+| generator | 0.1 | 0.9 | 6.3 | 0.7 | 0% | 6, 8, 8 |
+| transit | 12.3 | 77 | 228 | 326 | 36% | 219, 257, 314 |
+| execution | 0.2 | 0.6 | 13 | 16 | 1% | 2, 38, 69 |
+| batch | 1.4 | 2.4 | 7.5 | 11 | 0% | 3, 14, 52 |
+| store | 13.4 | 28 | 176 | 266 | 63% | 36, 128, 688 |
+| release | 0.3 | 1.2 | 10 | 10 | 0% | 2, 9, 40 |
+| **Total** | **30** | **117** | **382** | **630** | | **249, 345, 990** |
+
+Of its 6 cores, the median node computed on 0.8, was in the kernel on 0.4, gave 1.2 to the tunnel and 0.7 to the host, waited for no disk, and left 3.0 idle. Nine nodes shed their shards, in 362 moves.
+
+After the zone's kill, half of the logs were sealed in 1.3 s, and the last in 2.7 s. No node collapsed at once this time: the p99 was under a second from 9 s on, with a relapse from 29 s on, in which about 4,500 commits timed out through many entries.
+One generator also had about 33,000 timeouts in the first 27 s. Neither was diagnosed. Counts are from one in 64 commits. The final check found every acknowledged commit.
+
+**What stands in the way.** The median is twice its limit, and the p99 twenty times. A bare PUT, which passes none of our code, had a p99 of 185 ms, and a commit crosses three such links. Only slow *nodes* can be drained, and only for 25 s at a time.
+A node cannot avoid a slow store machine or generator. A comparison of builds at this size needs one set of machines for both.
