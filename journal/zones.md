@@ -72,3 +72,8 @@ A database that was idle before the loss is in no standby's cache, and its first
 A model that had not written the code recorded 242,518 operations on real processes, in 101 rounds of faults, and found no violation. The faults were a killed zone whose bucket restarted empty and was replaced,
 a paused zone, an isolated owner that reached other buckets than its sealers, two buckets down, and outages of the main bucket. One run had read leases.
 On a saturated machine, the other zones served again 0.4-3.9 s after a zone's loss in the first run.
+
+## On a host without steal
+
+At `f3c7588`, six nodes had a commit p99 of 14.6 ms and a p99.9 of 15.7 ms, in one run of 40 s. Three runs of nearly the same build on a host with other tenants had 16.2 ms at best. So most of the difference from the figures above is probably the host, and not the code.
+After a zone's kill, five sampled seconds had a p99 of 16.5-18.8 ms. That run was stopped during its final check, after 22,000 of 60,000 databases without a violation.
