@@ -34,3 +34,8 @@ rule for a table option of one name.
 
 The rowid of `vector_top_k` was first the row's number. LangChain joins on `top_k.rowid` instead of `id`, and got the wrong
 documents without an error.
+
+## The speed of the exact search
+
+The nearest 10 of 10,000 vectors of 768 dimensions took 23-38 ms of a node's CPU time, and 36-42 ms with `ORDER BY vector_distance_cos(...)`. A local file with Python
+`libsql` 0.1.11 took 48-50 ms. These are medians of 20 queries on a busy 32-core AMD EPYC virtual machine.

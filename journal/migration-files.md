@@ -32,3 +32,7 @@ checksums that 0.2.0 computed for the other forms are derived from the same text
 ## Open
 
 `defer_foreign_keys` lasts to the end of the transaction, not of the file: turning it off would discard the violations so far.
+
+## Speed
+
+One file for 20,000 databases took 13.5 s on a three-node `flotilla dev` with 16 busy cores, although a node was killed after 8 s.

@@ -59,3 +59,13 @@ with models, and the migrations, schema, database functions and backends. Those 
 | SQLAlchemy: 5 others | `native_datetime`; the wording of a message; three expected failures of unknown drivers that pass |
 
 None revealed a bug of the server.
+
+## Speed
+
+`clients/python/benchmark.py URL` alternates the sides on one node of `flotilla dev`. These are the ranges of the medians of three
+runs, with Python 3.11 and a debug build on a saturated 32-core AMD EPYC virtual machine (load average 90).
+
+| Work | `flotilla_db` | Comparison |
+|---|---|---|
+| A query by primary key | 1.74-1.96 ms | 0.43-0.53 ms less with `http.client`, without parsing |
+| 100,000 rows of four columns | 282-303 ms | 312-334 ms with `libsql` 0.1.11 |

@@ -21,10 +21,12 @@ NODE_MODULES = REPOSITORY / "tests/clients/javascript/node_modules"
 PAGES = {
     "README.md": "",
     "docs/api.md": "",
+    "docs/backup.md": "flotilla db import shop shop.db",
     "docs/cli.md": "",
     "docs/migrations.md": """
         flotilla db create shop-1
         flotilla shell shop-1 "CREATE TABLE orders(item)"
+        flotilla db import orders shop.db
         mkdir migrations
         echo 'CREATE TABLE users(name TEXT);' >migrations/0001_users.sql
         echo 'ALTER TABLE orders ADD COLUMN user_name TEXT;' >migrations/0002_orders.sql
@@ -33,6 +35,7 @@ PAGES = {
     "docs/moving.md": "echo 'CREATE TABLE orders(item);' >shop.sql",
     "docs/operations.md": "",
     "docs/security.md": "flotilla db create shop",
+    "docs/tenants.md": "",
     "docs/test-store.md": "",
 }
 # Lines that build, install or test, and blocks that need a bucket or other machines.

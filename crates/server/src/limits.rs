@@ -1,4 +1,4 @@
-//! The limits of the client port, which `docs/api.md` lists.
+//! The limits of the client port, which `docs/api.md` and this crate's README list.
 
 use std::time::Duration;
 

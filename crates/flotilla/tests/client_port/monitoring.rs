@@ -10,8 +10,12 @@ fn get_repository_path(path: &str) -> PathBuf {
 
 /// Returns the metric names that the dashboard, the alert rules and the manual use.
 fn read_used_names(prefix: &str) -> BTreeSet<String> {
-    let paths =
-        ["deploy/monitoring/dashboard.json", "deploy/monitoring/alerts.yaml", "docs/operations.md"];
+    let paths = [
+        "deploy/monitoring/dashboard.json",
+        "deploy/monitoring/alerts.yaml",
+        "deploy/monitoring/README.md",
+        "docs/operations.md",
+    ];
     let text = paths.map(|path| fs::read_to_string(get_repository_path(path)).unwrap()).join(" ");
     let words =
         text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
@@ -30,9 +34,7 @@ fn read_sources(path: &Path) -> String {
 #[test]
 fn used_metric_names_are_emitted_by_the_code() {
     let source: String = read_sources(&get_repository_path("crates")).split_whitespace().collect();
-    let mut names = read_used_names("flotilla_");
-    // The manual's example of a log filter names a module.
-    names.remove("flotilla_cluster");
+    let names = read_used_names("flotilla_");
     assert!(names.len() > 20, "{names:?}");
     for name in names {
         let histogram_name = name.trim_end_matches("_bucket").trim_end_matches("_count");

@@ -4,7 +4,7 @@ use std::time::Duration;
 use flotilla_budget::get_memory_plan;
 use flotilla_sqlite::{MemoryLimits, ScratchSpace};
 
-/// The engine's limits. docs/limits.md states the defaults.
+/// The engine's limits. docs/limits.md and crates/sql/README.md state the defaults.
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     pub memory: MemoryLimits,

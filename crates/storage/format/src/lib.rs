@@ -1,4 +1,4 @@
-//! The formats of all stored objects. `docs/storage-format.md` describes them.
+//! The formats of all stored objects. This crate's README describes them.
 
 pub mod archive;
 mod catalog;
