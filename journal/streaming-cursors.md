@@ -5,6 +5,8 @@ The aim: any result in bounded memory through any node, a slow reader that holds
 
 **Design.** The job keeps its thread and hands chunks of 96 KiB to a queue of 512 KiB. The entry node pulls them by index with `FetchChunk`, so a forwarded fetch can be repeated.
 The first part passes the output gate for its whole snapshot. Later ones need the token's check and a confirmation of the last 200 ms, as a transaction's later reads do.
+That is stricter than 0.4.2, which confirmed the whole response once and then sent it at the reader's pace without any check. No later chunk shows anything
+but that snapshot, also in later steps (`idle_readers_delay_no_request_and_see_their_snapshot`), so P4 and the revocation promise need no exemption for cursors.
 
 | Question | Option | Verdict |
 |---|---|---|
