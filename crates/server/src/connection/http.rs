@@ -1,4 +1,4 @@
-//! Serves HTTP/1.1 on one connection. Hyper takes it over for each request that is not a small pipeline.
+//! Serves HTTP/1.1 on one connection. Hyper takes it over for each request that is not a small pipeline or cursor.
 
 use std::io;
 use std::pin::pin;
@@ -14,7 +14,7 @@ use flotilla_runtime::CancellationToken;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::pipelines::{encode_response, parse_request, read_input, write_response};
+use super::small_requests::{parse_head, read_input, read_request, write_response};
 use super::socket::{ClientSocket, Phase, SocketStatus};
 use crate::limits::SOCKET_TIMEOUT;
 use crate::routes::route_request;
@@ -68,17 +68,24 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
             if input.is_empty() {
                 break;
             }
-            let Some(request) = parse_request(&input) else {
-                socket.unread_input(input);
-                match Box::pin(self.serve_with_hyper(socket, &status)).await? {
-                    Some(idle_socket) => socket = idle_socket,
-                    None => return Ok(()),
+            let request = match parse_head(&input) {
+                Some(head) => {
+                    status.set_phase(Phase::Serving);
+                    read_request(&mut socket, head, input).await
                 }
-                continue;
+                None => Err(input),
             };
-            // The request frees the buffer as soon as it has copied its body.
-            drop(input);
-            status.set_phase(Phase::Serving);
+            let request = match request {
+                Ok(request) => request,
+                Err(input) => {
+                    socket.unread_input(input);
+                    match Box::pin(self.serve_with_hyper(socket, &status)).await? {
+                        Some(idle_socket) => socket = idle_socket,
+                        None => return Ok(()),
+                    }
+                    continue;
+                }
+            };
             let response = {
                 let response = pin!((self.handle_request)(request));
                 tokio::select! {
@@ -89,7 +96,7 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
             };
             let response = self.finish_response(response, &status).await;
             let is_last = response.headers().contains_key(header::CONNECTION);
-            write_response(&mut socket, encode_response(response)).await?;
+            write_response(&mut socket, response).await?;
             if is_last {
                 break;
             }

@@ -2,7 +2,7 @@
 
 mod general;
 mod http;
-mod pipelines;
+mod small_requests;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -19,7 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{sleep, timeout};
 
 use super::http::HttpService;
-use super::pipelines::parse_request;
+use super::small_requests::parse_head;
 use super::socket::{ClientSocket, SocketStatus};
 
 const PIPELINE: &str = "POST /v2/pipeline HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}";
@@ -36,10 +36,12 @@ async fn echo_request(request: Request) -> Response {
     let text = format!("{} {} {:?} {headers:?} {body:?}", parts.method, parts.uri, parts.version);
     Response::new(match parts.uri.path() {
         "/db/large/v2/pipeline" => text.repeat(2000).into(),
-        "/stream" => Body::from_stream(stream::iter([text.clone(), text]).then(async |chunk| {
-            sleep(STEP).await;
-            std::io::Result::Ok(chunk)
-        })),
+        "/stream" | "/v3/cursor" => Body::from_stream(
+            stream::iter([text.repeat(100), String::new(), text]).then(async |chunk| {
+                sleep(STEP).await;
+                std::io::Result::Ok(chunk)
+            }),
+        ),
         "/late-end" => {
             let mut pending_count: u8 = parts.uri.query().unwrap().parse().unwrap();
             Body::from_stream(stream::once(ready(Ok(text))).chain(stream::poll_fn(
@@ -96,7 +98,8 @@ async fn run_client(client: DuplexStream, pieces: &[Vec<u8>]) -> String {
     let send_pieces = async {
         for piece in pieces {
             drop(output.write_all(piece).await);
-            sleep(100 * STEP).await;
+            // A request may have a pause that is shorter or longer than `BODY_TIMEOUT`.
+            sleep(if piece.ends_with(b"{") { STEP } else { 100 * STEP }).await;
         }
         drop(output.shutdown().await);
     };
@@ -106,7 +109,7 @@ async fn run_client(client: DuplexStream, pieces: &[Vec<u8>]) -> String {
 
 fn generate_request() -> impl Strategy<Value = String> {
     let line = prop_oneof![
-        4 => select(&["POST /v2/pipeline HTTP/1.1", "POST /db/large/v2/pipeline HTTP/1.1"][..]),
+        4 => select(&["POST /v2/pipeline HTTP/1.1", "POST /db/large/v2/pipeline HTTP/1.1", "POST /v3/cursor HTTP/1.1"][..]),
         1 => select(&[
             "POST /v2/pipeline HTTP/1.0",
             "POST /stream?/v2/pipeline HTTP/1.1",
@@ -186,6 +189,39 @@ async fn connection_returns_from_hyper_after_each_complete_response() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cursor_and_split_body_bypass_hyper_unless_the_body_is_late() {
+    let cursor = PIPELINE.replace("/v2/pipeline", "/v3/cursor");
+    for (request, missing_bytes, expected_count) in
+        [(&*cursor, 0, 1), (PIPELINE, 1, 1), (PIPELINE, 2, 0)]
+    {
+        let (start, rest) = request.as_bytes().split_at(request.len() - missing_bytes);
+        let pieces = [start.to_vec(), rest.to_vec()];
+        let (expected, _) = exchange_pieces(&pieces, true).await;
+        assert!(expected.contains("Some(b\"{}\")"));
+        assert_eq!(exchange_pieces(&pieces, false).await, (expected, expected_count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_cursor_is_dropped_by_a_disconnection() {
+    let token = CancellationToken::new();
+    let service = HttpService {
+        handle_request: async |_| {
+            Response::new(Body::from_stream(stream::pending::<std::io::Result<String>>()))
+        },
+        is_fenced: &|| false,
+        stop_accepting: &token,
+        close_idle: &token,
+    };
+    let (server, mut client) = duplex(4096);
+    let run_client = async move {
+        client.write_all(PIPELINE.replace("/v2/pipeline", "/v3/cursor").as_bytes()).await.unwrap();
+        client.read_u8().await.unwrap();
+    };
+    assert!(tokio::join!(timeout(100 * STEP, service.serve_stream(server)), run_client).0.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn running_pipeline_is_dropped_by_a_disconnection_but_not_by_the_next_request() {
     let token = CancellationToken::new();
     let handle_request = echo_request;
@@ -240,7 +276,7 @@ async fn connection_closes_after_its_last_streamed_response() {
 #[test]
 fn pipeline_without_a_database_name_is_left_to_hyper() {
     let is_bypassed = |name: &str| {
-        parse_request(&PIPELINE.replace("/v2", &format!("/db/{name}/v2")).into()).is_some()
+        parse_head(&PIPELINE.replace("/v2", &format!("/db/{name}/v2")).into()).is_some()
     };
     assert_eq!((is_bypassed("shop"), is_bypassed("")), (true, false));
 }

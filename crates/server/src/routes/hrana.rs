@@ -74,21 +74,23 @@ fn route_sql(route: SqlRoute) -> MethodRouter<Arc<ServerState>> {
     post(handler).options(cors::answer_preflight)
 }
 
-pub fn is_pipeline_path(path: &str) -> bool {
-    let prefix = path.strip_suffix("/v2/pipeline").or_else(|| path.strip_suffix("/v3/pipeline"));
-    prefix.is_some_and(|prefix| {
-        prefix.is_empty()
-            || prefix
-                .strip_prefix("/db/")
-                .is_some_and(|name| !name.is_empty() && !name.contains('/'))
-    })
+/// Returns the endpoint of a pipeline's or a cursor's path.
+pub fn find_stream_endpoint(path: &str) -> Option<Endpoint> {
+    let (prefix, endpoint) = match path.rsplit_once("/v")? {
+        (prefix, "2/pipeline" | "3/pipeline") => (prefix, Endpoint::Pipeline),
+        (prefix, "3/cursor") => (prefix, Endpoint::Cursor),
+        _ => return None,
+    };
+    let is_name = |name: &str| !name.is_empty() && !name.contains('/');
+    (prefix.is_empty() || prefix.strip_prefix("/db/").is_some_and(is_name)).then_some(endpoint)
 }
 
-pub fn handle_pipeline(
+pub fn handle_stream_request(
     state: &Arc<ServerState>,
+    endpoint: Endpoint,
     request: HttpRequest,
 ) -> impl Future<Output = Response> {
-    handle_request(state, SqlRoute::Stream(Endpoint::Pipeline), request)
+    handle_request(state, SqlRoute::Stream(endpoint), request)
 }
 
 impl SqlRoute {

@@ -21,7 +21,7 @@ use flotilla_engine::{SESSION_SEGMENT, SessionState};
 use flotilla_node::ErrorCode;
 use tower::ServiceExt;
 
-pub use self::hrana::is_pipeline_path;
+use self::hrana::find_stream_endpoint;
 use crate::error::ApiError;
 use crate::state::ServerState;
 
@@ -37,7 +37,13 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .method_not_allowed_fallback(refuse_method)
 }
 
-/// Pipelines bypass `router`, whose layers allocate about ten times for a request.
+/// Returns whether a POST to `uri` is a pipeline or a cursor.
+pub fn is_stream_uri(uri: &Uri) -> bool {
+    let has_endpoint = |uri: &Uri| find_stream_endpoint(uri.path()).is_some();
+    has_endpoint(uri) || split_session_url(uri).is_some_and(|(uri, _)| has_endpoint(&uri))
+}
+
+/// Pipelines and cursors bypass `router`, whose layers allocate about ten times for a request.
 pub async fn route_request(
     state: &Arc<ServerState>,
     router: &Router,
@@ -48,8 +54,10 @@ pub async fn route_request(
         *request.uri_mut() = uri;
         request.extensions_mut().insert(session);
     }
-    if request.method() == Method::POST && is_pipeline_path(request.uri().path()) {
-        return hrana::handle_pipeline(state, request).await;
+    if request.method() == Method::POST
+        && let Some(endpoint) = find_stream_endpoint(request.uri().path())
+    {
+        return hrana::handle_stream_request(state, endpoint, request).await;
     }
     let audit_entry = match audit::AuditEntry::begin(&state.config, &request) {
         Ok(entry) => entry,
@@ -147,12 +155,23 @@ mod tests {
     }
 
     #[test]
-    fn only_pipeline_paths_bypass_the_router() {
-        for path in ["/v2/pipeline", "/v3/pipeline", "/db/app/v2/pipeline", "/db/v2/v3/pipeline"] {
-            assert!(is_pipeline_path(path), "{path}");
+    fn only_pipelines_and_cursors_bypass_the_router() {
+        let is_bypassed = |path: &str| is_stream_uri(&path.parse().unwrap());
+        let session_url = SessionState::default().format_url("/db/app/");
+        for prefix in ["/", "/db/app/", "/db/v2/", &session_url] {
+            for route in ["v2/pipeline", "v3/pipeline", "v3/cursor"] {
+                assert!(is_bypassed(&format!("{prefix}{route}")), "{prefix}{route}");
+            }
         }
-        for path in ["/db/v2/pipeline", "/db/a/b/v2/pipeline", "/a/v2/pipeline", "/v2/pipeline/"] {
-            assert!(!is_pipeline_path(path), "{path}");
+        for path in [
+            "/db/v2/pipeline",
+            "/db/a/b/v2/pipeline",
+            "/db/app/session/?/v2/pipeline",
+            "/a/v2/pipeline",
+            "/v2/pipeline/",
+            "/v2/cursor",
+        ] {
+            assert!(!is_bypassed(path), "{path}");
         }
     }
 
