@@ -15,7 +15,6 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [The retry policy](retry-policy.md)
 - [Throttling: spacing in proportion to the refused share](throttling.md)
 - [Damaged objects](damaged-objects.md)
-- [An outdated manifest was refused by one node, but believed by others](outdated-manifest.md)
 - [A watermark exposes an outdated manifest](manifest-watermark.md)
 
 ## Pages and checkpoints
@@ -60,10 +59,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [CPU per commit: a regression, and the compiler's share](cpu-per-commit.md)
 - [Admission: one policy for each queue](admission.md)
 - [Interference between databases, and overload](interference.md)
-- [A burst of queries took a node to 6.2 GB](slow-request-threads.md)
 - [Interactive transactions](interactive-transactions.md)
 - [The client port: tokens, buffers and WebSocket](client-port.md)
-- [Read access to the bucket signed tokens and joined the cluster](secret-in-the-bucket.md)
 
 ## SQL and clients
 

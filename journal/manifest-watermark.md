@@ -3,7 +3,7 @@
 ## Problem
 
 If someone put an earlier version of a manifest back, nodes served it whenever no pack or log record showed the later one: a database vanished, and a revoked token worked again.
-The [earlier check](outdated-manifest.md) hid sequence numbers in pack ids, and made each cold start list all packs and read all logs. It missed snapshots without pages and markers that a
+The [earlier check](bugs/outdated-manifest.md) hid sequence numbers in pack ids, and made each cold start list all packs and read all logs. It missed snapshots without pages and markers that a
 compaction had replaced, could refuse a valid manifest, and made a cold start take 11 s on a store that throttles listings.
 
 ## Options

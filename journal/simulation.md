@@ -105,3 +105,7 @@ detect a failure up to 100 ms apart, which hides a delay of 60 ms. `busy-sealer`
 until a new incarnation answers both at once, and gives the busy watcher a lead of 30 ms. It failed on 20 of 20
 seeds before the fix, and on none of 60 after it. The scale run does not show the fix, since it has no CPU time
 and no link limit: killing a third of 200 nodes took 1.50 s before and 1.57 s after.
+
+## Sweeps
+
+All seeds of `run --first-seed 6000000 --seed-count 100000` passed at `22c25c5`, in 14 minutes on 8 cores of an AMD EPYC virtual machine.

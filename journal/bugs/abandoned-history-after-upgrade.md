@@ -1,6 +1,6 @@
 # After an upgrade, a shard that 0.4.0 served was refused
 
-Found by an independent model tester of the unreleased [check for outdated manifests](../outdated-manifest.md). Under 0.4.0, a shard was [reset twice](reset-after-a-repair.md), or a backup was copied over the bucket
+Found by an independent model tester of the unreleased [check for outdated manifests](outdated-manifest.md). Under 0.4.0, a shard was [reset twice](reset-after-a-repair.md), or a backup was copied over the bucket
 without deleting the newer objects. That release then served the shard and acknowledged commits. After the upgrade, all its databases got `STORAGE_ERROR` for good.
 
 **Cause.** The check took any higher sequence number or epoch for proof of a later manifest. Earlier releases could continue from lower ones, and never deleted the objects of the abandoned history.

@@ -6,7 +6,7 @@
 answered 429 to every tenant.
 
 **Cause.** The engine checked for abandonment only until admission, and the statement timeout leaves out the wait for a core. So the queries needed
-2,030 × 10 s on two cores, and [their threads](../slow-request-threads.md) kept the memory pressure up.
+2,030 × 10 s on two cores, and [their threads](slow-request-threads.md) kept the memory pressure up.
 
 **Fix.** Abandonment, which includes `--request-timeout`, interrupts the job. The whole request then fails without effect. One with the write lock or
 a connection first gets `--statement-timeout` of real time, so that a client can still send a write and leave. A keyed request inside a transaction is never

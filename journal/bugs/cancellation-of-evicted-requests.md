@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, as a lead from the code.
 
-**How it showed.** An [evicted](../slow-request-threads.md) write waits for up to 30 s for its second run, with its write lock. `db cancel` missed it: of 500 endless queries on a real node, it found 402, and now finds all.
+**How it showed.** An [evicted](slow-request-threads.md) write waits for up to 30 s for its second run, with its write lock. `db cancel` missed it: of 500 endless queries on a real node, it found 402, and now finds all.
 
 **Cause.** Only a running statement was in its database's list of activities.
 

@@ -1,6 +1,6 @@
 # A cold start waited for 64 rounds of listings
 
-Found by an independent model tester of the unreleased [check for outdated manifests](../outdated-manifest.md). With listings that took 100 ms longer, the only node of 1,024 shards needed 8.0 s to serve again after a kill, against 1.2 s in 0.4.0.
+Found by an independent model tester of the unreleased [check for outdated manifests](outdated-manifest.md). With listings that took 100 ms longer, the only node of 1,024 shards needed 8.0 s to serve again after a kill, against 1.2 s in 0.4.0.
 
 **Cause.** Each claim of a cold start lists its shard's packs, and a node had at most 16 such listings in flight.
 

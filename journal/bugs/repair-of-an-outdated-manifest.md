@@ -10,7 +10,7 @@
 **Fix.** If an intact log lacks a record, the error names the manifest. The first version required a later record in that log, and a second tester showed that an inherited log may have none.
 `repair` leaves such a shard.
 An operator who has no later version can still keep the unchanged databases, by naming the shard in `--reset-shard`.
-A manifest that [omits a later owner's pack](../outdated-manifest.md) is never repaired: that tester saw exit code 0, after which nodes still refused it.
+A manifest that [omits a later owner's pack](outdated-manifest.md) is never repaired: that tester saw exit code 0, after which nodes still refused it.
 
 **Tests.** `outdated_manifest_is_named_and_is_repaired_only_on_request` and `manifest_that_omits_a_later_owner_is_never_repaired` failed before.
 

@@ -1,6 +1,6 @@
 # Slow statements in transactions stopped the short requests of other databases
 
-**Found by** an independent model tester of the [limit on threads](../slow-request-threads.md), which caused it. No release had it.
+**Found by** an independent model tester of the [limit on threads](slow-request-threads.md), which caused it. No release had it.
 
 **How it showed.** 100 databases each ran four reads of 1 s after `BEGIN`. On another database, `SELECT 1` after `BEGIN` waited 30 s and lost its
 transaction. With one such statement in each of 1,100 write transactions, even a plain `SELECT 1` took 57 s.

@@ -20,7 +20,7 @@ Half of that was never touched, and resident only as a part of a huge page. The 
 - From 80%, a slow job releases its thread's free memory whenever it waits or ends.
 - At 95%, SQL gets no memory, no thread starts, no connection is accepted, and no header buffer grows. Each of these reads the resident size itself, since a sample can be 50 ms and one purge old.
 
-[Requests from peers](blocked-peer-connection.md) and [the number of threads](../slow-request-threads.md) were limited earlier.
+[Requests from peers](blocked-peer-connection.md) and [the number of threads](slow-request-threads.md) were limited earlier.
 
 **Tests.** `threads_of_large_queries_stay_within_the_memory_bound` on a real node, and `headers_do_not_grow_while_memory_is_exhausted`.
 

@@ -135,7 +135,7 @@ pub struct Member {
     pub url: Option<String>,
     pub version: Option<String>,
     pub health: MemberHealth,
-    /// Absent from the responses of 0.2.0.
+    /// Absent from the responses of early releases.
     #[serde(default)]
     pub warnings: Vec<String>,
     pub shard_count: u32,

@@ -35,8 +35,11 @@ pub enum DatabaseCommand {
         #[arg(long)]
         with_token: bool,
     },
-    /// List all databases
+    /// List databases
     List {
+        /// List only the databases whose names start with this
+        #[arg(long)]
+        prefix: Option<String>,
         /// List the deleted databases that can be undeleted
         #[arg(long)]
         deleted: bool,
@@ -142,9 +145,13 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
                 None => format_created(namespace),
             })
         }
-        DatabaseCommand::List { deleted } => {
+        DatabaseCommand::List { prefix, deleted } => {
             let format_text = if deleted { format_deleted_list } else { format_list };
-            print_result(api.json, &list_databases(client, deleted).await?, format_text)
+            print_result(
+                api.json,
+                &list_databases(client, prefix.as_deref(), deleted).await?,
+                format_text,
+            )
         }
         DatabaseCommand::Undelete(arguments) => {
             undelete_database(client, arguments, api.json).await
@@ -192,11 +199,16 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
     }
 }
 
-async fn list_databases(client: &ApiClient, is_deleted: bool) -> Result<NamespaceList> {
+async fn list_databases(
+    client: &ApiClient,
+    prefix: Option<&str>,
+    is_deleted: bool,
+) -> Result<NamespaceList> {
     let mut list = NamespaceList::default();
     loop {
         let request = client
             .build_request(Method::GET, "v1/namespaces")
+            .query(&[("prefix", prefix)])
             .query(&[("deleted", is_deleted.then_some(true))]);
         let request = request.query(&[("limit", LIST_PAGE_SIZE)]).query(&[("after", &list.next)]);
         let page: NamespaceList = client.fetch_json(request).await?;

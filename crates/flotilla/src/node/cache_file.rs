@@ -15,7 +15,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
 
 const CACHE_FILE_NAME: &str = "flotilla-pages.cache";
-/// Version 0.1.0 locked this file instead of the directory.
+/// An earlier release locked this file instead of the directory.
 const OBSOLETE_LOCK_FILE_NAME: &str = "flotilla-cache.lock";
 /// Smaller files are freed at once, so that a multitude of them cannot exhaust the descriptors.
 const MIN_DEFERRED_FILE_BYTES: u64 = 1 << 20;

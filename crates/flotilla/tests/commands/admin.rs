@@ -11,6 +11,11 @@ async fn databases_and_tokens_are_managed() {
     harness.run_command("db create shop").await.expect_failure(1, "already exists");
     harness.run_command("db create Shop").await.expect_failure(2, "a-z");
     assert!(harness.run_command("db list").await.expect_success().contains("\nshop "));
+    for (prefix, expected_count) in [("sh", 1), ("hop", 0)] {
+        let command = format!("db list --prefix {prefix} --json");
+        let list = harness.run_command(&command).await.expect_json();
+        assert_eq!(list["namespaces"].as_array().unwrap().len(), expected_count, "{command}");
+    }
     assert_eq!(
         harness.run_command("db --json list").await.expect_json()["namespaces"][0]["id"],
         created["id"]

@@ -20,7 +20,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::harness::{BINARY, Harness, query_file};
 
-/// XXH3-64 of the files of format version 1 (release 0.1.0), 2 (release 0.2.0) and 3 (release 0.4.0).
+/// XXH3-64 of the files of format versions 1, 2 and 3.
 const RELEASED_FIXTURE_HASHES: [u64; 3] =
     [0x5feeab6af782e111, 0x96708a943eb3f022, 0x004d0c10cfbedce9];
 /// The last row that is in a layer, in a sealed log, and in the log of a node that was killed.

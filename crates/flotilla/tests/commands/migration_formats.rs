@@ -234,7 +234,7 @@ async fn ordinary_comments_are_not_taken_for_down_headings() {
 async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
     let harness = Harness::start(1).await;
     let client = harness.cluster.get_client(0);
-    // The versions are those that 0.3.0 records.
+    // The versions are those that existing databases have recorded.
     for (names, versions) in [
         (["0001-a", "0002-2fa", "0003-c"], [1_i64, 22, 3]),
         (["1-2024-report", "2_b", "10_c"], [12024, 2, 10]),
@@ -503,7 +503,7 @@ async fn byte_order_mark_and_line_endings_are_not_an_edit() {
             }
         };
         check_forms().await;
-        // What 0.2.0 recorded.
+        // The checksum that earlier releases recorded.
         let checksum = xxh3_64(applied_form.replace("$UP", UP).replace("\r\n", "\n").as_bytes());
         let update = format!("UPDATE flotilla_migrations SET checksum = '{checksum:016x}'");
         harness.cluster.get_client(0).execute_sql(&name, &[&update]).await.unwrap();

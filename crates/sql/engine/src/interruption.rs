@@ -1,4 +1,4 @@
-//! Bounds the threads of slow requests, and stops requests that nobody awaits (journal/slow-request-threads.md).
+//! Bounds the threads of slow requests, and stops requests that nobody awaits (journal/bugs/slow-request-threads.md).
 //!
 //! A request publishes its commits only at its end. So an interrupted run is discarded as a whole, and a request
 //! that began without a connection can run again.

@@ -35,7 +35,7 @@ pub(crate) const CONNECTION_PRAGMA_BITS: u32 = LOW_PRAGMA_BITS + u16::BITS - 1;
 const LOW_PRAGMA_BITS: u32 = 5;
 const LOW_PRAGMA_MASK: u64 = ((1 << LOW_PRAGMA_BITS) - 1) << SETTING_NAMES.len();
 const HIGH_PRAGMA_SHIFT: u32 = u16::BITS + u32::BITS;
-/// Marks the pragmas as current. An owner of version 0.3.0 clears it, but returns the low bits unchanged.
+/// Marks the pragmas as current. An owner of an earlier release clears it, but returns the low bits unchanged.
 const HAS_PRAGMAS: u64 = 1 << 63;
 const _: () = assert!(LOW_PRAGMA_MASK < EXPLICIT_FOREIGN_KEYS as u64);
 
@@ -162,7 +162,7 @@ mod tests {
             let session = Session { settings, connection_pragmas, commit_count, ..Session::default() };
             let encoded = EncodedSession::from(session);
             prop_assert_eq!(Session::from(encoded), session);
-            // Version 0.3.0 returns the low 48 bits, whatever pragmas its stream has set since.
+            // An earlier release returns the low 48 bits, whatever pragmas its stream has set since.
             let returned = Session::from((encoded.0 & 0xffff_ffff_ffff, 0, 0, 0));
             prop_assert_eq!(returned, Session { connection_pragmas: 0, ..session });
             prop_assert_eq!(encoded.0 & 0xffff_ffff_83ff, u64::from(commit_count) << 16 | u64::from(settings));

@@ -333,7 +333,7 @@ pub async fn run_reset_after_repair() -> Result<(), Failure> {
     })
 }
 
-/// What remains of a shard's earlier history, once release 0.4.0 has continued from a reset or an outdated manifest.
+/// What remains of a shard's earlier history, once an earlier release has continued from a reset or an outdated manifest.
 #[derive(Clone, Copy)]
 pub enum AbandonedObject {
     Log,
@@ -362,7 +362,7 @@ pub async fn run_abandoned_object(object: AbandonedObject) -> Result<(), Failure
                 create_databases(machine).await?;
                 machine.kill();
                 sleep(Duration::from_secs(1)).await;
-                // Release 0.4.0 writes no watermark.
+                // That release writes no watermark.
                 store.replace_object(&format_watermark_key(shard), None);
                 store.replace_object(&key, manifest);
             }

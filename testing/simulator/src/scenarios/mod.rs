@@ -363,7 +363,7 @@ pub enum Scenario {
     DeletedLatestBatches,
     /// A node with a full write budget is killed while no snapshot completes.
     TakeoverBehindCheckpoints,
-    /// The same for a node with as many pages as one of release 0.4.0. It fails, since they exceed the inherited limit.
+    /// The same for a node with as many pages as one of an earlier release. It fails, since they exceed the inherited limit.
     TakeoverFromOlderRelease,
     /// The same while one database has most of the records.
     TakeoverWithUnevenBacklog,
@@ -477,7 +477,7 @@ pub enum Scenario {
     ResetAfterRepair,
     /// A manifest is replaced by its copy from before a successor's snapshot of inherited records.
     UndoneSnapshotOfInheritedCommits,
-    /// A log of release 0.4.0 has records of a history that its shard has abandoned.
+    /// A log of an earlier release has records of a history that its shard has abandoned.
     AbandonedLog,
     /// The same for a pack.
     AbandonedPack,

@@ -124,7 +124,7 @@ pub async fn run_takeover_behind_checkpoints(has_older_owner: bool) -> Result<()
     let value = if has_older_owner { "printf('%-200000d', 1)" } else { value };
     run_script(config, async |cluster| {
         if has_older_owner {
-            // Release 0.4.0 holds 7/8 of 64 MiB as pages, and this release holds 2/3 of 84 MiB.
+            // An earlier release holds 7/8 of 64 MiB as pages, and this release holds 2/3 of 84 MiB.
             cluster.machines[1].shut_down().await;
             cluster.machines[1].config.borrow_mut().max_backlog_bytes = 84 << 20;
             cluster.start_machines(2).await?;

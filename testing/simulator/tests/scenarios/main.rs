@@ -924,10 +924,13 @@ fn read_is_not_older_than_an_earlier_export_from_the_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full node of 0.4.0 exceeds the inherited limit")]
+#[should_panic(expected = "known issue: a full node of an old release exceeds the inherited limit")]
 fn takeover_from_a_full_node_of_an_older_release_waits_for_no_snapshot() {
     let failure_count = count_failures(Scenario::TakeoverFromOlderRelease, 2, "some databases of");
-    assert_eq!(failure_count, 0, "known issue: a full node of 0.4.0 exceeds the inherited limit");
+    assert_eq!(
+        failure_count, 0,
+        "known issue: a full node of an old release exceeds the inherited limit"
+    );
 }
 
 #[test]

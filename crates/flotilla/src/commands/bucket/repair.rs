@@ -78,7 +78,8 @@ pub fn repair_bucket(arguments: &RepairArguments) -> Result<()> {
             let (store, names) = (bucket.store.clone(), abandoned_names.clone());
             bucket.run_read(async move { Ok(abandon_log_buckets(&store, &names).await) }).await??;
             eprintln!(
-                "Gave up {abandoned_names:?}. Any database may lack the last commits before their loss."
+                "Gave up {}. Any database may lack its last commits from before that loss.",
+                abandoned_names.join(" and ")
             );
         }
         let repairer = Arc::new(Repairer::new(bucket.store.clone()));

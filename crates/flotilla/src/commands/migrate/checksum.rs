@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Returns the checksum to record for `sql`, followed by those that 0.2.0 recorded for its other forms.
+/// Returns the checksum to record for `sql`, followed by those that earlier releases recorded for its other forms.
 pub fn compute_checksums(sql: &str) -> Vec<String> {
     let normalized = sql.replace("\r\n", "\n");
     let content = normalized.trim_end_matches('\n');

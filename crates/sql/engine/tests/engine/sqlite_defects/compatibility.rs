@@ -1,4 +1,4 @@
-//! Values and query plans of 0.3.0 that no correction may change (journal/bugs/sqlite-correction-regressions.md).
+//! Values and query plans of released databases that no correction may change (journal/bugs/sqlite-correction-regressions.md).
 
 use flotilla_engine::{EngineConfig, MemoryLimits};
 use serde_json::json;
@@ -9,7 +9,7 @@ use crate::support::*;
 fn negative_zero_keeps_its_index_key() {
     let mut client = Client::new();
     client.execute_all(&[
-        // This stores the float, as an INSERT of 0.4.0 does.
+        // This stores the float, as an INSERT of an earlier release did.
         "CREATE TABLE balances(note)",
         "INSERT INTO balances VALUES (NULL)",
         "ALTER TABLE balances ADD cents INT DEFAULT -0.0",

@@ -1,6 +1,6 @@
 # An outdated manifest was refused by one node, but believed by others
 
-Found by an independent model tester of the core, in the [check of a manifest's epoch](bugs/copied-bucket.md). An earlier version of a manifest was restored, and the shard's later owner was killed.
+Found by an independent model tester of the core, in the [check of a manifest's epoch](copied-bucket.md). An earlier version of a manifest was restored, and the shard's later owner was killed.
 The survivor refused the manifest. But once the killed node restarted, it served the shard without an acknowledged row. And if the operator restored the latest version after 30 s, that row was gone too.
 `verify` found no problem in either case.
 
@@ -38,13 +38,13 @@ A takeover does not list packs, since it must not wait for slow or hanging listi
 ## Still open
 
 The copy is accepted if the bucket has no such object, and then equals a healthy bucket. That is so when the later snapshots wrote no page (only creations, imports, deletions or settings), or when
-[0.4.0 or earlier wrote the later objects](bugs/abandoned-history-after-upgrade.md). A marker counts only within 4 million records of the copy. A takeover also accepts it if a compaction has replaced the next snapshot's first pack but none of the copy's. A complete fix needs a second object for each manifest write, and so a new format.
+[0.4.0 or earlier wrote the later objects](abandoned-history-after-upgrade.md). A marker counts only within 4 million records of the copy. A takeover also accepts it if a compaction has replaced the next snapshot's first pack but none of the copy's. A complete fix needs a second object for each manifest write, and so a new format.
 
 ## Tests and cost
 
 The scenarios `undone-move*` and `undone-snapshot*`. `manifest_from_before_a_snapshot_without_pages_is_an_error` is expected to fail.
 The check turned the loss under the mutation `ignore-manifest-epoch` into an error, so that mutation disables it too.
 
-A node that joins while a shard has no live owner makes one more round trip to its peers. A cold start [lists the packs](bugs/cold-start-with-slow-listings.md), and each node reads the indexes of all logs.
+A node that joins while a shard has no live owner makes one more round trip to its peers. A cold start [lists the packs](cold-start-with-slow-listings.md), and each node reads the indexes of all logs.
 The takeover of a shard without new records makes one more GET. A snapshot waits for its records before its uploads instead of after them.
 A backup that is copied over a bucket without deleting the newer objects is now refused.

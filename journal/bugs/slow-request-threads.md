@@ -14,7 +14,7 @@ which request is slow. But a request publishes nothing before its end, so one th
 |---|---|---|
 | Slow, in its first run | 256 | The platform evicts the one that has computed longest |
 | In its second run | 128 | Waits without a thread |
-| With a connection, but not the write lock | 384 | Waits without a thread ([since replaced](bugs/slow-transactions-block-short-ones.md)) |
+| With a connection, but not the write lock | 384 | Waits without a thread ([since replaced](slow-transactions-block-short-ones.md)) |
 
 Evicting the newest would waste less, but 256 endless queries would then send every query of 3 ms to the back of the second queue.
 `Runtime::run_interruptible` drops the result of any run whose token was cancelled, so no statement can fail alone, whatever SQLite makes of the error.
