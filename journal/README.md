@@ -101,5 +101,6 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Bugs found by the fault tests](bugs-found-by-fault-tests.md)
 - [Audit of changes to fault tests](test-audit.md)
 - [The time of CI](ci-time.md)
+- [A manual that a newcomer can act on](manual.md)
 - [Refused requests in transactions, fuzzing, and a reading of the code](review.md)
 - [Open bugs and untried leads](known-issues.md)

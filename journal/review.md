@@ -201,3 +201,7 @@ Of 19 more databases, 16 came back exactly from a dump. The others give an error
 | An FTS4 table that is out of date with its external content | The import's `integrity_check` |
 | A table named `pragma_table_info` | The SQL export, whose function that table hides |
 | 2,000 columns, and rowids that must be stated | The SQL export, which would select 2,001 |
+
+## The deployment examples
+
+`systemd-analyze verify` accepts the unit, and a Kubernetes 1.34 API server accepts the manifest under the `restricted` Pod Security Standard. Neither has been run, nor has the Dockerfile.
