@@ -44,10 +44,7 @@ impl Archive {
         let time = get_timestamp();
         let check_archive = async || {
             let stderr = self.harness.run_command("list --store STORE").await.stderr;
-            let end_time = stderr.trim().strip_prefix("This archive has every change before ");
-            let end_time =
-                end_time.and_then(|text| text.trim_end_matches('.').parse::<Timestamp>().ok());
-            ensure!(end_time > Some(time), "{stderr}");
+            ensure!(parse_complete_time(&stderr) > Some(time), "{stderr}");
             Ok(())
         };
         wait_until("the archive is complete", check_archive).await.unwrap();
@@ -75,6 +72,12 @@ impl Archive {
         target.cluster.add_node().await.unwrap().wait_until_healthy().await.unwrap();
         (target, output)
     }
+}
+
+/// Returns the time that `flotilla list` reports for an archive.
+pub fn parse_complete_time(stderr: &str) -> Option<Timestamp> {
+    let text = stderr.trim().strip_prefix("This archive has every change before ")?;
+    text.trim_end_matches('.').parse().ok()
 }
 
 async fn start_empty_store(config: ClusterConfig) -> Harness {

@@ -20,9 +20,9 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::harness::{BINARY, Harness, query_file};
 
-/// XXH3-64 of the files of format versions 1, 2 and 3.
-const RELEASED_FIXTURE_HASHES: [u64; 3] =
-    [0x5feeab6af782e111, 0x96708a943eb3f022, 0x004d0c10cfbedce9];
+/// XXH3-64 of the file of each format version.
+const RELEASED_FIXTURE_HASHES: [u64; 4] =
+    [0x5feeab6af782e111, 0x96708a943eb3f022, 0x004d0c10cfbedce9, 0x8f6f2a7dff26f3d0];
 /// The last row that is in a layer, in a sealed log, and in the log of a node that was killed.
 const LAST_ROW_IDS: [u64; 3] = [30, 45, 50];
 /// This row is too large for a log batch, so it is in a blob.
@@ -163,7 +163,7 @@ async fn insert_rows(harness: &Harness, node_index: usize, row_ids: std::ops::Ra
     }
 }
 
-async fn block_uploads(harness: &Harness, class: KeyClass) {
+pub async fn block_uploads(harness: &Harness, class: KeyClass) {
     let fault = Fault::new(FaultEffect::Hang).with_kind(RequestKind::Put).with_class(class);
     harness.cluster.get_store().add_fault(fault).await.unwrap();
 }

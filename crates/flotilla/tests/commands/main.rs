@@ -7,6 +7,7 @@ mod bucket_beside_writes;
 mod check;
 mod damage_fixture;
 mod fixture;
+mod fixture_v4;
 mod foreign_files;
 mod harness;
 mod history;
