@@ -176,3 +176,8 @@ With 1 s of warming, four of six drains took under 5 s.
 The runs were meant to alternate, but two set-ups of the new build failed, and an old build ran meanwhile. The set-up is closed-loop, so its large requests gather
 on the slowest node. One reached 3.6 GB, and discarded responses of 5-35 KB to executed writes, as memory pressure then made it do. Ordinary responses now ignore that pressure, and the next two set-ups passed.
 What held that memory was not measured; requests that 39 peers had forwarded are the likely holder.
+
+## The loss of a zone on the smallest cluster
+
+**Question.** Is a zone's loss served again in 5 s when a third of the real machines and a log store vanish at once, at 60,000 commits a second on 400,000 databases?
+One machine is saturated by that load alone, and a killed process refuses connections, which a vanished machine does not. Forty nodes left half of their cores idle, so the first size to try is 15 nodes of 8 cores.

@@ -60,11 +60,11 @@ A join makes 18 small requests and their deletion. A stall of one kind of reques
 The other databases' p99 was **57-280 ms** (target 25 ms). Each later fault came 3 s after a node had refilled, when the standbys were probably still cold: the times match those [without standbys](standbys.md).
 That is not the whole cause. With 45 s between faults, on a machine with a load average of 60-80, the pause took **3.1 s** and the hang of the log **4.2 s**: the first database committed after 1.8 and 2.1 s, of which the seal took 0.9 and 0.6 s. In a smaller run on a saturated machine, the seal ended 2.2-3.1 s after a pause or a hang, and the remaining time was spent after it.
 
-Other stores had three nodes, 3,000 databases, 120 s of the standard mix and a kill, on a machine with a load average of 100-180. So their times say little.
+Other stores had three nodes, 30,000 databases of 10 KB, the standard 4,500 commits a second with imports for 60 s, a history of one minute, and a kill after 35 s. All processes shared 12 cores, and the stores' data was in memory.
 
-| Store | Commits/s | Failed, all on broken connections | Longest commit through a survivor | Verified |
+| Store | Commit p99 in each 10 s | Failed, all on connections to the killed node | Longest commit through a survivor | Verified |
 |---|---|---|---|---|
-| SeaweedFS 4.18 | 900 | 100 | 6.6 s | 111,512 commits, and the bucket |
-| Ceph 16.2.15, one OSD in memory, imports of 1 MB | 300 | 17 | 3.4 s | 39,167 commits, and the bucket |
+| SeaweedFS 4.18 | 8-15 ms | 19 | 0.8 s | 300,647 commits, and the bucket |
+| Ceph 16.2.15, two OSDs | 26-48 ms | 110 | 2.3 s | 300,556 commits, and the bucket |
 
 The SQL fuzzer ran for 30 minutes in three processes under AddressSanitizer, with SQLite's C code instrumented too, from the statements of the tests. Its 31,000 inputs found nothing, so the one exit without a panic remains unexplained.
