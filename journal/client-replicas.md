@@ -34,18 +34,20 @@ libSQL asks for frames until it gets none. A request takes about 10 ms, so on a 
 |---|---|
 | Remember the last response on the connection | Fails behind a proxy that shares connections |
 | For 2 s, answer the request after a fourth response with no frame | Built and removed. If that request was lost, the next pull's first one got its answer: a successful `sync()` showed 310 where 410 was acknowledged |
-| **Send no frame only to a replica that has what was durable at the request's arrival, and fail after 64 responses** | Never wrong. A distant replica of a busy database gets errors |
+| Send no frame only to a replica that has what was durable at the request's arrival, and fail after 64 responses | Built and removed. Never stale, but through a relay of 10 ms, 1 of 16 pulls failed at 300 commits a second and 7 of 8 at 500; at 50 ms, all failed at 102. The client reports the error of the pull after a write as that of the write, so a retry wrote twice |
+| Carry the pull's state in a redirect | A response has either frames or a location, and the client forgets the location after it |
+| **Follow the commit with one uncommitted frame** | Every pull is one response with frames and one without, whatever the load |
 
-Frames are planned after the log's upload and the confirmation, from the durable version, so only the page reads and the client's turnaround count. The error has status 409, which the client does not retry.
-From the third response on, each ends at a count that no other replica has, which identifies the pull's round. A full generation would forget the round, so it also fails such a pull.
+The client counts each frame within a pull, but stores its position only at a commit. Commits are padded to even counts, so an odd count is the second request of a pull, and an even one is a first. A lost request changes nothing:
+SQLite drops the uncommitted frame, and the next pull starts at the even count. The second request shows no state, so it needs no confirmation and obeys no rate limit.
 
-The stock JavaScript client pulled in a loop, through a relay with a delay, while single-row commits arrived at random times. One node of the test profile, the standard store and `--history-retention=1m`, 6 to 16 s for each rate, once. No successful pull lacked a commit.
+Three things in the client's source shaped the rest:
 
-| Delay | Commits a second | Failed pulls | Median pull |
-|---|---|---|---|
-| None | 100, 1,000, 3,000 | 0 of 195, 160 and 144 | 21, 23, 32 ms |
-| 10 ms | 100, 200, 300, 500 | 0 of 105, 0 of 40, 1 of 16, 7 of 8 | 65, 217, 646, 1,337 ms |
-| 50 ms | 22, 39, 62, 102 | 0 of 78, 0 of 30, 0 of 13, 5 of 5 | 179, 425, 1,518, 3,960 ms |
+- Versions 0.9.10 to 0.9.15 store the odd count. With parity alone they would never get another frame, so the owner also counts the pulls that it has opened, and gives frames to any other request. Earlier versions read one frame of each response, and are refused by their range.
+- The client asserts that no transaction is open when it changes its generation. So after a takeover between the two requests, it first gets a whole commit in its old generation.
+- It walks to a new generation one request at a time. Many replicas of a busy database could fill generations faster than a distant one walks, so a generation lasts at least a snapshot period.
+
+In `offline` mode with a sync interval, the client takes the uncommitted frame for a local write and is refused, as that mode's writes are anyway.
 
 ## What the stock clients do
 

@@ -33,6 +33,10 @@ impl From<PullOperation> for Operation {
 pub enum PullReply {
     /// The replica has all frames of its generation, and continues if this one is higher.
     Generation(u32),
+    /// The replica has got its frames in the previous request. It shows no state of the database.
+    EndOfPull {
+        generation: u32,
+    },
     NeedsTransfer,
     Entries(PullSummary, Bytes),
     Transfer(PullSummary, TransferId),
@@ -44,4 +48,6 @@ pub struct PullSummary {
     pub revision: Revision,
     pub page_count: u32,
     pub entry_count: u32,
+    /// Whether an uncommitted frame must follow, by which the owner recognizes the pull's next request.
+    pub has_trailer: bool,
 }

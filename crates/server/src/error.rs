@@ -32,7 +32,7 @@ impl ApiError {
             DatabaseTooLarge | RequestTooLarge | ResponseTooLarge | TransferTooLarge => {
                 StatusCode::PAYLOAD_TOO_LARGE
             }
-            ReplicaBehind | ReplicaInvalid => StatusCode::CONFLICT,
+            ReplicaInvalid => StatusCode::CONFLICT,
             IdempotencyKeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             IdempotencyLimit | OutOfMemory | Overloaded | RateLimited | TooManyRequests
             | TooManyStreams | TooManyTransfers => StatusCode::TOO_MANY_REQUESTS,

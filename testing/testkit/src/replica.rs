@@ -1,6 +1,7 @@
 //! A replica of either sync protocol, as a plain array of pages.
 
 use anyhow::{Context, Result, ensure};
+use bytes::{Buf, Bytes};
 use prost::Message;
 
 use crate::{Client, Response};
@@ -33,7 +34,7 @@ struct PageData {
     #[prost(uint64, tag = "1")]
     page_id: u64,
     #[prost(bytes = "bytes", tag = "2")]
-    encoded_page: bytes::Bytes,
+    encoded_page: Bytes,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,14 +51,27 @@ pub struct Replica {
     pub revision: String,
     /// libSQL's position. It is 0 before the export.
     pub generation: u64,
+    /// Up to the last commit.
     frame_count: usize,
+    /// The uncommitted frames of the running pull.
+    open_frames: Vec<Bytes>,
+    /// Whether uncommitted frames stay in the position after their pull, as in libSQL 0.9.10 to 0.9.15.
+    pub counts_uncommitted_frames: bool,
     pub file: Vec<u8>,
 }
 
 impl Replica {
     pub fn new(protocol: SyncProtocol, database: &str) -> Self {
-        let (database, revision) = (database.to_owned(), String::new());
-        Self { protocol, database, revision, generation: 0, frame_count: 0, file: Vec::new() }
+        Self {
+            protocol,
+            database: database.to_owned(),
+            revision: String::new(),
+            generation: 0,
+            frame_count: 0,
+            open_frames: Vec::new(),
+            counts_uncommitted_frames: false,
+            file: Vec::new(),
+        }
     }
 
     /// Pulls as the stock client does, and returns the number of pages that it has received.
@@ -111,6 +125,7 @@ impl Replica {
     }
 
     async fn pull_frames(&mut self, client: &Client) -> Result<usize> {
+        self.abandon_pull();
         let mut page_count = 0;
         if self.generation == 0 {
             let info = self.send_get(client, "info").await?.require_success()?.parse_json()?;
@@ -130,31 +145,45 @@ impl Replica {
         Ok(page_count)
     }
 
-    /// Sends one request of libSQL's pull. Returns the number of frames, or `None` if the pull has ended.
+    /// Makes libSQL's next request the first of a pull.
+    pub fn abandon_pull(&mut self) {
+        if self.counts_uncommitted_frames {
+            self.frame_count += self.open_frames.len();
+        }
+        self.open_frames.clear();
+    }
+
+    /// Sends one request of libSQL's pull. Returns the number of committed frames, or `None` if the pull has ended.
     pub async fn request_frames(&mut self, client: &Client) -> Result<Option<usize>> {
-        let start = self.frame_count + 1;
+        let initial_count = self.frame_count;
+        let start = initial_count + self.open_frames.len() + 1;
         let route = format!("sync/{}/{start}/{}", self.generation, start + 128);
         let response = self.send_get(client, &route).await?;
         if response.status == 400 {
             let generation = response.parse_json()?["generation"].as_u64();
             if generation.with_context(|| response.get_text())? <= self.generation {
+                self.abandon_pull();
                 return Ok(None);
             }
+            ensure!(self.open_frames.is_empty(), "the generation ends inside a transaction");
             (self.generation, self.frame_count) = (self.generation + 1, 0);
             return Ok(Some(0));
         }
-        let mut committed_count = 0;
-        for frame in response.require_success()?.body.chunks(FRAME_HEADER_BYTES + PAGE_BYTES) {
-            let read_field = |offset: usize| {
-                u32::from_be_bytes(std::array::from_fn(|index| frame[offset + index])) as usize
-            };
-            ensure!(committed_count == 0, "a frame follows the commit");
-            self.write_page(read_field(0) - 1, &frame[FRAME_HEADER_BYTES..]);
-            committed_count = read_field(4);
-            self.frame_count += 1;
+        let mut body = response.require_success()?.body;
+        while !body.is_empty() {
+            let frame = body.split_to(FRAME_HEADER_BYTES + PAGE_BYTES);
+            let page_count = frame.slice(4..).get_u32() as usize;
+            self.open_frames.push(frame);
+            if page_count > 0 {
+                for frame in std::mem::take(&mut self.open_frames) {
+                    let page_number = frame.clone().get_u32() as usize;
+                    self.write_page(page_number - 1, &frame[FRAME_HEADER_BYTES..]);
+                    self.frame_count += 1;
+                }
+                self.file.resize(page_count * PAGE_BYTES, FILLER_BYTE);
+            }
         }
-        ensure!(committed_count != 0, "the response has no commit");
-        self.file.resize(committed_count * PAGE_BYTES, FILLER_BYTE);
-        Ok(Some(self.frame_count + 1 - start))
+        ensure!(self.frame_count > initial_count, "the response has no commit");
+        Ok(Some(self.frame_count - initial_count))
     }
 }

@@ -28,11 +28,14 @@ def get_nodes() -> Any:
     return json.loads(os.environ["FLOTILLA_NODES"])
 
 
-def call_admin_api(path: str, body: object = None, node_index: int = 0) -> Any:
+def call_admin_api(
+    path: str, body: object = None, node_index: int = 0, method: str | None = None
+) -> Any:
     request = urllib.request.Request(
         get_nodes()[node_index]["url"] + path,
         data=None if body is None else json.dumps(body).encode(),
         headers={"Authorization": f"Bearer {os.environ['FLOTILLA_ADMIN_TOKEN']}"},
+        method=method,
     )
     with urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS) as response:
         return json.load(response)

@@ -121,6 +121,23 @@ test("a libSQL replica sends its writes as SQL, and reads them", async () => {
   }
 });
 
+test("a libSQL replica writes and pulls although a commit precedes each of its requests", async () => {
+  const [database, server] = await createItems();
+  const proxy = fork("committing-proxy.ts", [database.urls[0], database.token]);
+  after(() => proxy.kill());
+  const [url] = await once(proxy, "message");
+  const replica = openLibsqlClient({ ...database, urls: [url] }, choosePath());
+  const query = "SELECT id FROM items WHERE value != 'proxy'";
+  for (let round = 0; round < 10; round++) {
+    await replica.execute("INSERT INTO items (value) VALUES ('replica')");
+    assert.deepEqual(await queryColumn(replica, query), await queryColumn(server, query));
+    await server.execute("INSERT INTO items (value) VALUES ('server')");
+    await replica.sync();
+    assert.deepEqual(await queryColumn(replica, query), await queryColumn(server, query));
+  }
+  assert.deepEqual(await queryColumn(replica, "PRAGMA integrity_check"), ["ok"]);
+});
+
 test("a libSQL replica in offline mode cannot push", async () => {
   const [database, server] = await createItems();
   const config = {

@@ -1,13 +1,19 @@
 """The local replica of the package `libsql`."""
 
-import random
+import os
 from pathlib import Path
+from typing import Any
 
 import libsql
 import pytest
-from fixture import Database, kill_owner
+from changes import apply_changes
+from fixture import Database
 
-QUERY = "SELECT id, value FROM items ORDER BY id"
+QUERIES = [
+    "SELECT sql FROM sqlite_schema ORDER BY name",
+    "SELECT * FROM items ORDER BY id",
+    "PRAGMA integrity_check",
+]
 
 
 def test_offline_replica_cannot_push(database: Database, tmp_path: Path) -> None:
@@ -19,23 +25,34 @@ def test_offline_replica_cannot_push(database: Database, tmp_path: Path) -> None
         replica.sync()
 
 
-def test_replica_equals_the_server_across_a_kill(database: Database, tmp_path: Path) -> None:
+def test_replica_reads_its_writes(database: Database, tmp_path: Path) -> None:
     path, url = str(tmp_path / "replica.db"), database.urls[0]
-    server = libsql.connect(url, auth_token=database.token, isolation_level=None)
     replica = libsql.connect(path, sync_url=url, auth_token=database.token, isolation_level=None)
-    replica.execute("CREATE TABLE items (id INTEGER PRIMARY KEY, value)")
-    generator = random.Random(1)
-    for round_index in range(40):
-        count = generator.randrange(1, 300)
-        statements = [
-            f"INSERT INTO items (value) SELECT randomblob(3000) FROM generate_series(1, {count})",
-            f"UPDATE items SET value = {count} WHERE id % 300 = {count}",
-            f"DELETE FROM items WHERE id % 3 = {count % 3}",
-            f"ALTER TABLE items ADD COLUMN column_{round_index}",
-        ]
-        server.execute(generator.choice(statements))
-        if round_index == 20:
-            kill_owner(database.name)
+    replica.execute("CREATE TABLE items (value)")
+    for count in range(1, 10):
+        replica.execute("INSERT INTO items VALUES (1)")
+        assert replica.execute("SELECT count(*) FROM items").fetchall() == [(count,)]
+
+
+# The last test, because it ends two nodes.
+def test_replica_equals_the_server_after_each_change(database: Database, tmp_path: Path) -> None:
+    token, url = os.environ["FLOTILLA_ADMIN_TOKEN"], database.urls[0]
+
+    def open_replica(file_name: str) -> Any:
+        return libsql.connect(str(tmp_path / file_name), sync_url=url, auth_token=token)
+
+    replica = open_replica("replica.db")
+    for change in apply_changes(database.name):
+        if change.is_recreated:
+            with pytest.raises(ValueError, match="delete its files"):
+                replica.sync()
+            replica = open_replica("new.db")
+        elif change.url != url:
+            url = change.url
+            replica.close()
+            replica = open_replica("replica.db")
         replica.sync()
-        assert replica.execute(QUERY).fetchall() == server.execute(QUERY).fetchall()
-        assert replica.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        server = libsql.connect(url, auth_token=token)
+        for query in QUERIES:
+            is_equal = replica.execute(query).fetchall() == server.execute(query).fetchall()
+            assert is_equal, f"{query} differs after {change.description}"

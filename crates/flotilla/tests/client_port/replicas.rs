@@ -108,6 +108,7 @@ async fn replicas_equal_the_database_after_each_pull_under_random_changes_and_fa
     let (cluster, mut client) = start_cluster(config).await;
     let mut random = StdRng::seed_from_u64(1);
     let mut replicas = Vec::from_iter((0..3).flat_map(|_| create_replicas()));
+    replicas[3].counts_uncommitted_frames = true;
     let mut restore_time = SystemTime::now();
     for round in 1..=120 {
         client.execute_sql("app", &[&choose_statement(&mut random)]).await.unwrap();
@@ -162,7 +163,7 @@ async fn pull_has_only_the_changed_pages_across_snapshots_and_for_turso_across_o
             .unwrap();
         wait_for_snapshot(&cluster).await;
     }
-    assert_eq!(pull_both(&mut replicas, &client).await, [3, 3]);
+    assert_eq!(pull_both(&mut replicas, &client).await, [3, 4], "libSQL commits at even counts");
 
     // The successor replays commits on both sides of the replica's position.
     let (client, owner_index) = avoid_owner(&cluster).await;
@@ -174,7 +175,7 @@ async fn pull_has_only_the_changed_pages_across_snapshots_and_for_turso_across_o
     assert_eq!(pull_both(&mut replicas, &client).await, [2, 2]);
     client.execute_sql("app", &[update]).await.unwrap();
     cluster.get_node(owner_index).kill();
-    assert_eq!(pull_both(&mut replicas, &client).await, [2, page_count]);
+    assert_eq!(pull_both(&mut replicas, &client).await, [2, page_count.next_multiple_of(2)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -237,10 +238,11 @@ async fn pull_after_an_interrupted_one_has_each_acknowledged_commit() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let [_, mut replica] = create_replicas();
     pull_and_compare(&mut replica, &client).await;
-    for request_count in 1..=8 {
-        for _ in 0..request_count {
+    for interruption_count in 1..=8 {
+        for _ in 0..interruption_count {
             client.execute_sql("app", &[INSERT]).await.unwrap();
-            replica.request_frames(&client).await.unwrap();
+            assert!(replica.request_frames(&client).await.unwrap().is_some());
+            replica.abandon_pull();
         }
         client.execute_sql("app", &[INSERT]).await.unwrap();
         pull_and_compare(&mut replica, &client).await;
@@ -248,44 +250,51 @@ async fn pull_after_an_interrupted_one_has_each_acknowledged_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn pull_with_a_commit_before_each_request_fails_and_the_next_one_continues() {
-    // The second case fills its generation before the limit of rounds.
-    for (page_count, expected_rounds) in [(1, 64..=64), (1000, 3..=20)] {
-        let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-        insert_pages(&client, page_count).await;
-        let ([_, mut replica], mut round_count) = (create_replicas(), 0);
-        pull_and_compare(&mut replica, &client).await;
-        let error = loop {
-            client
-                .execute_sql("app", &["UPDATE items SET value = randomblob(4000)"])
-                .await
-                .unwrap();
-            match replica.request_frames(&client).await {
-                Ok(frame_count) => assert!(frame_count.is_some(), "the pull lacks a commit"),
-                Err(error) => break error.to_string(),
-            }
-            round_count += 1;
-            assert!(round_count <= *expected_rounds.end(), "the pull does not end");
-        };
-        assert!(
-            error.contains("REPLICA_BEHIND") && expected_rounds.contains(&round_count),
-            "{error}"
-        );
-        pull_and_compare(&mut replica, &client).await;
+async fn pull_with_a_commit_before_each_request_ends_with_those_before_its_start() {
+    let (_cluster, client) = start_cluster(configure_cluster(2)).await;
+    let [_, mut replica] = create_replicas();
+    pull_and_compare(&mut replica, &client).await;
+    for round in 0..10 {
+        client.execute_sql("app", &[INSERT]).await.unwrap();
+        assert!(replica.request_frames(&client).await.unwrap().is_some());
+        client.execute_sql("app", &[INSERT]).await.unwrap();
+        assert_eq!(replica.request_frames(&client).await.unwrap(), None);
+        assert_eq!(count_items(&replica), 2 * round + 1);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn full_generation_is_followed_by_another() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    insert_pages(&client, 1500).await;
-    let ([_, mut replica], mut generations) = (create_replicas(), BTreeSet::new());
-    for _ in 0..16 {
-        client.execute_sql("app", &["UPDATE items SET value = randomblob(4000)"]).await.unwrap();
-        pull_and_compare(&mut replica, &client).await;
-        generations.insert(replica.generation);
+async fn pull_ends_although_its_owner_is_killed_between_its_requests() {
+    let (cluster, _) = start_cluster(configure_cluster(2)).await;
+    let ((client, owner_index), [_, mut replica]) =
+        (avoid_owner(&cluster).await, create_replicas());
+    pull_and_compare(&mut replica, &client).await;
+    client.execute_sql("app", &[INSERT]).await.unwrap();
+    assert!(replica.request_frames(&client).await.unwrap().is_some());
+    cluster.get_node(owner_index).kill();
+    client.execute_sql("app", &[INSERT]).await.unwrap();
+    while replica.request_frames(&client).await.unwrap().is_some() {
+        replica.compare_with_export(&client).await.unwrap();
     }
-    assert_eq!(generations.len(), 2);
+    client.execute_sql("app", &[INSERT]).await.unwrap();
+    assert_eq!(pull_and_compare(&mut replica, &client).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_generation_is_followed_by_another_once_it_has_lasted_a_snapshot_period() {
+    for (snapshot_period, expected_count) in [("200ms", 2), ("1h", 1)] {
+        let config = configure_cluster(1).with_node_flag("--snapshot-period", snapshot_period);
+        let (_cluster, client) = start_cluster(config).await;
+        insert_pages(&client, 1500).await;
+        let ([_, mut replica], mut generations) = (create_replicas(), BTreeSet::new());
+        for _ in 0..16 {
+            let sql = "UPDATE items SET value = randomblob(4000)";
+            client.execute_sql("app", &[sql]).await.unwrap();
+            pull_and_compare(&mut replica, &client).await;
+            generations.insert(replica.generation);
+        }
+        assert_eq!(generations.len(), expected_count);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -361,10 +370,13 @@ async fn unsupported_and_invalid_pulls_name_their_cause() {
     for route in ["sync/x/1/2", "sync/1/0/2", "sync/4294967296/1/2"] {
         check_error(&send_get(&client, route).await, 400, "BAD_REQUEST");
     }
-    for route in [format!("sync/{generation}/4294967295/0"), format!("sync/{}/1/2", generation + 1)]
+    for route in
+        [format!("sync/{generation}/4294967295/0"), format!("sync/{}/1/129", generation + 1)]
     {
         check_error(&send_get(&client, &route).await, 409, "REPLICA_INVALID");
     }
+    let response = send_get(&client, &format!("sync/{generation}/1/2")).await;
+    assert!(check_error(&response, 400, "UNSUPPORTED").contains("only one frame"));
 
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("small-pages.db");

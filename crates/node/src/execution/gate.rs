@@ -9,7 +9,7 @@ use flotilla_shard::{DatabaseView, ShardError};
 
 use super::Execution;
 use crate::errors::{Failure, report_storage_failure, report_unknown_outcome};
-use crate::{ErrorCode, NodeError, Operation, Reply};
+use crate::{ErrorCode, NodeError, Operation, PullReply, Reply};
 
 /// Every request to a damaged database fails, and one log line for each would flood the log.
 const STORAGE_LOG_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +41,7 @@ impl Execution {
         result: Result<Reply, Failure>,
     ) -> Result<Reply, Failure> {
         let is_exempt = match &result {
+            Ok(Reply::Pull(PullReply::EndOfPull { .. })) => true,
             // `execute_sql` knows from the outcome whether a commit's record has served, or nothing is shown.
             // `fetch_chunk` has its own rule.
             Ok(_) => matches!(self.request.operation, Operation::Sql(_) | Operation::FetchChunk(_)),

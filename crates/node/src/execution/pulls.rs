@@ -39,10 +39,16 @@ impl Execution {
     }
 
     async fn run_pull(&mut self, operation: PullOperation) -> Result<Reply, Failure> {
-        // The confirmation that `release_result` awaits then runs beside the reads.
-        self.executor.context.log.request_confirmation();
         let database = self.open_database().await?;
         let (id, page_size) = (database.metadata.id, database.version.page_size);
+        // No restriction applies, since the client reports an error here for the write that precedes its pull.
+        if let PullOperation::Begin { position: ReplicaPosition::Frames(position), .. } = operation
+            && self.shard.end_pull(&self.request.database, id, position)
+        {
+            return Ok(Reply::Pull(PullReply::EndOfPull { generation: position.generation }));
+        }
+        // The confirmation that `release_result` awaits then runs beside the reads.
+        self.executor.context.log.request_confirmation();
         let is_request =
             matches!(operation, PullOperation::OpenGeneration | PullOperation::Begin { .. });
         if is_request {
@@ -91,19 +97,9 @@ impl Execution {
         max_wait: Duration,
     ) -> Result<PullReply, Failure> {
         let (executor, deadline) = (self.executor.clone(), self.arrival_time + max_wait);
-        // libSQL's pull ends only if no commit becomes durable between this plan and its next request. So its first
-        // plan only tests the position, and its frames are planned after all waits.
-        let mut are_frames_deferred = matches!(position, ReplicaPosition::Frames(_));
         let plan = loop {
-            let page_limit = if are_frames_deferred { 0 } else { max_page_count };
-            let plan = self.shard.plan_sync(&self.request.database, id, position, page_limit);
+            let plan = self.shard.plan_sync(&self.request.database, id, position, max_page_count);
             match self.check(plan).await? {
-                SyncPlan::TooManyPages if are_frames_deferred => {
-                    self.wait_until_shard_is_durable().await?;
-                    self.confirm_ownership().await?;
-                    are_frames_deferred = false;
-                    continue;
-                }
                 SyncPlan::Pages { pages, .. }
                     if pages.get_count() == 0
                         && executor.runtime.get_monotonic_time() < deadline => {}
@@ -111,23 +107,13 @@ impl Execution {
             }
             self.wait_unless_abandoned(executor.runtime.sleep(WAIT_INTERVAL)).await?;
         };
-        if !matches!((position, &plan), (ReplicaPosition::Frames(_), SyncPlan::Pages { .. })) {
-            self.wait_until_shard_is_durable().await?;
-        }
+        self.wait_until_shard_is_durable().await?;
         // The access is checked after the pin, so the version precedes a revocation, an expiry and a block.
         self.check_access_to_response(id).await?;
         let (pin, revision, pages) = match plan {
             SyncPlan::Pages { pin, revision, pages } => (pin, revision, pages),
             SyncPlan::TooManyPages => return Ok(PullReply::NeedsTransfer),
             SyncPlan::EndOfGeneration(generation) => return Ok(PullReply::Generation(generation)),
-            SyncPlan::TooManyRounds => {
-                let message = format!(
-                    "database {} had new commits at each request of this sync; the replica keeps the frames \
-                     that it has received, and the next sync continues from them",
-                    self.request.database
-                );
-                return Err(NodeError::new(ErrorCode::ReplicaBehind, message).into());
-            }
             SyncPlan::ForeignPosition => {
                 let message = format!(
                     "the replica is not one of database {}, or has commits that the database has lost; delete its files",
@@ -136,8 +122,9 @@ impl Execution {
                 return Err(NodeError::new(ErrorCode::ReplicaInvalid, message).into());
             }
         };
+        let (entry_count, has_trailer) = (pages.get_count(), pages.has_trailer());
         let summary =
-            PullSummary { revision, page_count: pin.page_count, entry_count: pages.get_count() };
+            PullSummary { revision, page_count: pin.page_count, entry_count, has_trailer };
         if summary.entry_count == 0 {
             return Ok(PullReply::Entries(summary, Bytes::new()));
         } else if summary.entry_count > MAX_SMALL_PULL_PAGES {

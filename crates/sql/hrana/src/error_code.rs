@@ -53,7 +53,6 @@ pub enum ErrorCode {
     SqliteConstraint,
     UnsafeRequest,
     TimestampOutOfRange,
-    ReplicaBehind,
 }
 
 impl ErrorCode {

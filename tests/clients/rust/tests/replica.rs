@@ -1,44 +1,81 @@
 mod fixture;
 
-use std::time::Duration;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Command, Stdio};
 
-use fixture::{Database, query_strings, run_fixture};
+use fixture::{Database, assert_error, connect, query_strings};
 use libsql::Builder;
 
-const SELECT_ROWS: &str = "SELECT hex(value) FROM items ORDER BY rowid";
+const QUERIES: [&str; 3] = [
+    "SELECT sql FROM sqlite_schema ORDER BY name",
+    "SELECT id || ':' || hex(value) FROM items ORDER BY id",
+    "PRAGMA integrity_check",
+];
 
-#[tokio::test(flavor = "multi_thread")]
-async fn replica_equals_the_server_across_a_kill_and_ends_its_sync_beside_writers() {
-    let (database, directory) = (Database::create(), tempfile::tempdir().unwrap());
-    let server = database.connect().await;
-    server.execute("CREATE TABLE items (value)", ()).await.unwrap();
-    let (url, token) = (database.urls[0].clone(), database.read_only_token.clone());
-    let replica = Builder::new_remote_replica(directory.path().join("replica.db"), url, token);
-    let replica = replica.build().await.unwrap();
-    let local = replica.connect().unwrap();
-    for round in 0..12 {
-        let sql = match round % 3 {
-            0 => "INSERT INTO items SELECT randomblob(3000) FROM generate_series(1, 300)",
-            1 => "UPDATE items SET value = randomblob(10) WHERE rowid % 50 = 0",
-            _ => "DELETE FROM items WHERE random() % 2 = 0",
-        };
-        database.connect().await.execute(sql, ()).await.unwrap();
-        if round == 6 {
-            run_fixture(&["kill-owner", &database.name]);
-        }
-        replica.sync().await.unwrap();
-        let expected = query_strings(&database.connect().await, SELECT_ROWS).await;
-        assert!(query_strings(&local, SELECT_ROWS).await == expected, "round {round}");
-    }
+/// A line of `changes.py`.
+#[derive(serde::Deserialize)]
+struct Change {
+    description: String,
+    url: String,
+    is_recreated: bool,
+}
 
-    for _ in 0..16 {
+async fn open_replica(path: &Path, url: &str, token: &str) -> libsql::Database {
+    Builder::new_remote_replica(path, url.to_owned(), token.to_owned()).build().await.unwrap()
+}
+
+async fn write_beside_other_writers(database: &Database, path: &Path) {
+    database.connect().await.execute("CREATE TABLE items (value)", ()).await.unwrap();
+    let replica = open_replica(path, &database.urls[0], &database.token).await;
+    let (local, mut writers) = (replica.connect().unwrap(), tokio::task::JoinSet::new());
+    for _ in 0..32 {
         let writer = database.connect().await;
-        tokio::spawn(async move {
-            while writer.execute("INSERT INTO items VALUES (1)", ()).await.is_ok() {}
+        writers.spawn(async move {
+            while writer.execute("INSERT INTO items VALUES (NULL)", ()).await.is_ok() {}
         });
     }
-    for _ in 0..10 {
-        tokio::time::timeout(Duration::from_secs(60), replica.sync()).await.unwrap().unwrap();
+    for count in 1..=20 {
+        local.execute("INSERT INTO items VALUES (1)", ()).await.unwrap();
+        let counts = query_strings(&local, "SELECT '' || count(value) FROM items").await;
+        assert_eq!(counts, [count.to_string()]);
     }
     assert_eq!(query_strings(&local, "PRAGMA integrity_check").await, ["ok"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_reads_its_writes_and_equals_the_server_after_each_change() {
+    let directory = tempfile::tempdir().unwrap();
+    write_beside_other_writers(&Database::create(), &directory.path().join("busy.db")).await;
+
+    let (database, token) = (Database::create(), std::env::var("FLOTILLA_ADMIN_TOKEN").unwrap());
+    let mut program = Command::new("../harness/changes.py")
+        .arg(&database.name)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let (path, mut url) = (directory.path().join("replica.db"), database.urls[0].clone());
+    let mut replica = open_replica(&path, &url, &token).await;
+    let mut local = replica.connect().unwrap();
+    for line in BufReader::new(program.stdout.take().unwrap()).lines() {
+        let change: Change = serde_json::from_str(&line.unwrap()).unwrap();
+        if change.is_recreated {
+            assert_error(replica.sync().await, "delete its files");
+        }
+        if change.is_recreated || change.url != url {
+            url = change.url;
+            drop((local, replica));
+            let path = if change.is_recreated { &path.with_extension("new") } else { &path };
+            replica = open_replica(path, &url, &token).await;
+            local = replica.connect().unwrap();
+        }
+        replica.sync().await.unwrap();
+        for query in QUERIES {
+            let expected = query_strings(&connect(&url, &token).await, query).await;
+            assert!(query_strings(&local, query).await == expected, "{}", change.description);
+        }
+        writeln!(program.stdin.as_ref().unwrap()).unwrap();
+    }
+    assert!(program.wait().unwrap().success());
 }

@@ -22,6 +22,7 @@ const IGNORED_HEADER_BYTES: usize = 16;
 pub(super) struct FrameRange {
     generation: u32,
     start: std::num::NonZeroU32,
+    end: u32,
 }
 
 pub(super) async fn get_generation(replica: Replica) -> Result<Json<Value>, ApiError> {
@@ -51,8 +52,13 @@ pub(super) async fn pull_frames(
     replica: Replica,
     range: Result<Path<FrameRange>, PathRejection>,
 ) -> Result<Response, ApiError> {
-    let Path(FrameRange { generation, start }) =
+    let Path(FrameRange { generation, start, end }) =
         range.map_err(|rejection| ApiError::from_invalid_request(rejection.body_text()))?;
+    if start.get().checked_add(1) == Some(end) {
+        let message =
+            "this client reads only one frame of each response; use libSQL 0.9.16 or later";
+        return Err(ApiError::new(ErrorCode::Unsupported, message));
+    }
     let position = FramePosition { generation, frame_count: start.get() - 1 };
     let (summary, entries) = match replica.begin_pull(ReplicaPosition::Frames(position), 0).await? {
         Pull::Pages(summary, entries) => (summary, entries),

@@ -117,7 +117,9 @@ impl Replica {
             (reply, stream) = pull.await?;
         }
         match (reply, stream) {
-            (PullReply::Generation(generation), _) => Ok(Pull::Generation(generation)),
+            (PullReply::Generation(generation) | PullReply::EndOfPull { generation }, _) => {
+                Ok(Pull::Generation(generation))
+            }
             (PullReply::Entries(summary, entries), _) => {
                 Ok(Pull::Pages(summary, Entries::Complete(entries)))
             }
@@ -137,11 +139,12 @@ impl Replica {
         let Encoding { content_type, mut prefix, page_header_bytes, write_page_header } = encoding;
         let page_bytes = page_header_bytes + REPLICA_PAGE_SIZE as usize;
         // A client commits after the last page that arrives. The length shows it a broken response, through any proxy.
-        let length = prefix.len() as u64 + u64::from(summary.entry_count) * page_bytes as u64;
+        let trailer_count = usize::from(summary.has_trailer);
+        let length = prefix.len() + (summary.entry_count as usize + trailer_count) * page_bytes;
         let mut remaining_count = summary.entry_count;
         let mut encode_entries = move |entries: Bytes| {
             let mut output = std::mem::take(&mut prefix);
-            output.reserve_exact(entries.len() / PAGE_ENTRY_BYTES * page_bytes);
+            output.reserve_exact((entries.len() / PAGE_ENTRY_BYTES + trailer_count) * page_bytes);
             for mut entry in entries.chunks_exact(PAGE_ENTRY_BYTES) {
                 let page_number = entry.get_u32();
                 remaining_count -= 1;
@@ -158,6 +161,11 @@ impl Replica {
                 if page_number == 1 {
                     convert_to_wal_mode(&mut output[start..]);
                 }
+            }
+            // Each transaction has page 1, so one that commits the trailer also replaces it.
+            if summary.has_trailer && remaining_count == 0 {
+                write_page_header(&mut output, 1, None);
+                output.resize(output.len() + REPLICA_PAGE_SIZE as usize, 0);
             }
             Bytes::from(output)
         };

@@ -1,8 +1,13 @@
 //! The positions of libSQL's replicas, which count the frames that they have received in a generation.
 //!
-//! There is no WAL to count in. Each response is padded to end at a count that has no other meaning.
+//! There is no WAL to count in. Each response is padded to commit at an even count that has no other meaning.
+//!
+//! A client asks for frames until it gets none, which on a busy database would be never. So a *trailer* follows the
+//! commit: one uncommitted frame, which the client counts only until the end of its pull. A request at an odd count
+//! therefore continues a pull that already has all it needs, and the next pull starts at the even count again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use flotilla_pages::Version;
 use serde::{Deserialize, Serialize};
@@ -16,15 +21,52 @@ const MAX_GENERATION_LAG: u32 = 1 << 16;
 const SUCCESSOR_COUNT: u64 = 16;
 /// A generation ends at twice the database's pages plus this many frames, which truncates each replica's WAL.
 const SURPLUS_FRAME_COUNT: u32 = 16_384;
-/// A client pulls until it gets no frame, which on a busy database is never. Its request after this round fails.
-const MAX_ROUND: u8 = 64;
-/// A response of a later round ends at a count of its own, so that no other replica resets its round.
-const MAX_SHARED_ROUND: u8 = 2;
+/// A lost request leaves its pull open. Beyond this number, a pull may get further frames before it ends.
+const MAX_OPEN_PULL_POSITIONS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FramePosition {
     pub generation: u32,
     pub frame_count: u32,
+}
+
+impl FramePosition {
+    pub fn is_after_trailer(self) -> bool {
+        self.frame_count % 2 == 1
+    }
+
+    fn get_last_commit(self) -> Self {
+        Self { frame_count: self.frame_count & !1, ..self }
+    }
+}
+
+/// For each commit, the number of pulls that have got its trailer and have not ended.
+///
+/// The parity alone would do, but libSQL 0.9.10 to 0.9.15 keep the trailer in their count, and would never get another frame.
+#[derive(Default)]
+pub(super) struct OpenPulls(BTreeMap<FramePosition, u32>);
+
+impl OpenPulls {
+    pub fn add_pull(&mut self, commit: FramePosition) {
+        if self.0.len() == MAX_OPEN_PULL_POSITIONS {
+            self.0.pop_first();
+        }
+        let count = self.0.entry(commit).or_default();
+        *count = count.saturating_add(1);
+    }
+
+    /// Returns whether a pull was open at `position`.
+    pub fn remove_pull(&mut self, position: FramePosition) -> bool {
+        let commit = position.get_last_commit();
+        let Some(count) = self.0.get_mut(&commit).filter(|_| position.is_after_trailer()) else {
+            return false;
+        };
+        *count -= 1;
+        if *count == 0 {
+            self.0.remove(&commit);
+        }
+        true
+    }
 }
 
 /// Two generations of the protocol. A replica from an earlier one enters the first with an unknown state, and a new
@@ -55,12 +97,12 @@ struct Target {
     transaction_id: u64,
     /// The responses that have ended here, less those that have started here.
     replica_count: u32,
-    /// The responses with frames that a replica has got in a row, or 0 after the end of its pull.
-    round: u8,
 }
 
 pub(super) struct FramePositions {
     pub generation: Generation,
+    /// The monotonic time before which the generation is never full, so that a distant replica can reach it.
+    min_end_time: Duration,
     /// The state of the replicas at each position. A position without one gets every page.
     targets: BTreeMap<FramePosition, Target>,
     /// For each of the two generations, a bit for each count at which a response has ever ended.
@@ -69,18 +111,17 @@ pub(super) struct FramePositions {
 
 impl FramePositions {
     /// An export of the generation has `transaction_id` or a later one.
-    pub fn new(generation: Generation, transaction_id: u64) -> Self {
+    pub fn new(generation: Generation, transaction_id: u64, min_end_time: Duration) -> Self {
         let position =
             FramePosition { generation: generation.get_number_for_export(), frame_count: 0 };
-        let target = Target { transaction_id, replica_count: u32::MAX, round: 0 };
-        Self { generation, targets: [(position, target)].into(), used_counts: [vec![1], vec![1]] }
+        let targets = [(position, Target { transaction_id, replica_count: u32::MAX })].into();
+        Self { generation, min_end_time, targets, used_counts: [vec![1], vec![1]] }
     }
 
-    /// Drops the targets that no replica has, and those from before the known changes that count no round.
+    /// Drops the targets that no replica has, and those from before the known changes.
     pub fn remove_unused(&mut self, first_transaction_id: u64) {
         self.targets.retain(|_, target| {
-            target.replica_count > 0
-                && (target.transaction_id >= first_transaction_id || target.round > 0)
+            target.replica_count > 0 && target.transaction_id >= first_transaction_id
         });
     }
 
@@ -97,61 +138,57 @@ impl FramePositions {
         words[index] |= 1 << (position.frame_count % u64::BITS);
     }
 
-    /// Returns the frames that bring a replica to the durable `version`, or `None` if the generation is full.
-    /// `list_pages` returns the changes after a transaction. The error is a plan without frames.
+    /// Returns the frames that bring a replica to `version`, or `None` if the generation is full. `list_pages` returns
+    /// the changes after a transaction. The error is a plan without frames.
     pub fn plan_step(
         &mut self,
         start: FramePosition,
         version: &Version,
         list_pages: impl FnOnce(Option<u64>) -> PageList,
         max_page_count: u32,
+        now: Duration,
     ) -> Result<Option<PageList>, SyncPlan> {
+        let source = start.get_last_commit();
         if start.generation < self.generation.0 {
-            return Err(SyncPlan::EndOfGeneration(self.generation.0));
-        } else if !self.is_used(start) {
+            // The client aborts if it gets a later generation while it has an uncommitted frame.
+            if !start.is_after_trailer() {
+                return Err(SyncPlan::EndOfGeneration(self.generation.0));
+            }
+            let mut pages = list_pages(None);
+            pages.padding_count = (pages.get_count() + 1) % 2;
+            return Ok(Some(pages));
+        } else if !self.is_used(source) {
             return Err(SyncPlan::ForeignPosition);
         }
-        let (mut source_id, mut round) = (None, 1);
-        if let Some(source) = self.targets.get_mut(&start) {
-            // The target of an export may be a commit that is not yet durable.
-            if source.transaction_id >= version.transaction_id {
-                source.round = 0;
-                return Err(SyncPlan::EndOfGeneration(start.generation));
-            }
-            (source_id, round) = (Some(source.transaction_id), source.round + 1);
+        let source_id = self.targets.get(&source).map(|target| target.transaction_id);
+        if source_id == Some(version.transaction_id) {
+            return Err(SyncPlan::EndOfGeneration(start.generation));
         }
         let mut pages = list_pages(source_id);
         let is_available = |end: &FramePosition| match self.targets.get(end) {
-            Some(target) => {
-                target.transaction_id == version.transaction_id
-                    && target.round.max(round) <= MAX_SHARED_ROUND
-            }
+            Some(target) => target.transaction_id == version.transaction_id,
             None => !self.is_used(*end),
         };
-        let max_count = version.page_count.saturating_mul(2).saturating_add(SURPLUS_FRAME_COUNT);
-        let mut ends = (start.frame_count + pages.get_count()..=max_count)
-            .map(|frame_count| FramePosition { frame_count, ..start });
-        let end = match ends.find(is_available) {
-            Some(end) if round <= MAX_ROUND => end,
-            // A new generation forgets the round, so a long pull would never reach `MAX_ROUND`.
-            None if round <= MAX_SHARED_ROUND => return Ok(None),
-            _ => {
-                self.targets.entry(start).and_modify(|source| source.round = 0);
-                return Err(SyncPlan::TooManyRounds);
-            }
+        let max_count = match start.is_after_trailer() || now < self.min_end_time {
+            true => u32::MAX,
+            false => version.page_count.saturating_mul(2).saturating_add(SURPLUS_FRAME_COUNT),
         };
+        let min_count = (start.frame_count + pages.get_count()).next_multiple_of(2);
+        let ends = (min_count..=max_count).step_by(2);
+        let mut ends = ends.map(|frame_count| FramePosition { frame_count, ..start });
+        let Some(end) = ends.find(is_available) else { return Ok(None) };
         pages.padding_count = end.frame_count - start.frame_count - pages.get_count();
         if pages.get_count() > max_page_count {
             return Err(SyncPlan::TooManyPages);
         }
-        if let Some(source) = self.targets.get_mut(&start) {
+        if let Some(source) = self.targets.get_mut(&source) {
             source.replica_count = source.replica_count.saturating_sub(1);
         }
         let replica_count =
             self.targets.get(&end).map_or(1, |target| target.replica_count.saturating_add(1));
-        let transaction_id = version.transaction_id;
-        self.targets.insert(end, Target { transaction_id, replica_count, round });
+        self.targets.insert(end, Target { transaction_id: version.transaction_id, replica_count });
         self.mark_as_used(end);
+        pages.commit_before_trailer = Some(end);
         Ok(Some(pages))
     }
 }

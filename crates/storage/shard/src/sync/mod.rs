@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::change_index::ChangeIndex;
 pub use self::frames::FramePosition;
-use self::frames::{FIRST_GENERATION_BITS, FramePositions, Generation};
+use self::frames::{FIRST_GENERATION_BITS, FramePositions, Generation, OpenPulls};
 use crate::database::Database;
 use crate::shard::ShardState;
 use crate::{Shard, ShardError, VersionChoice, VersionPin};
@@ -49,9 +49,15 @@ pub struct PageList {
     /// Ascending, or `None` for all pages.
     selection: Option<Vec<u32>>,
     selected_count: u32,
+    commit_before_trailer: Option<FramePosition>,
 }
 
 impl PageList {
+    /// Returns whether an uncommitted frame must follow the pages.
+    pub fn has_trailer(&self) -> bool {
+        self.commit_before_trailer.is_some()
+    }
+
     pub fn get_count(&self) -> u32 {
         self.padding_count + self.selected_count
     }
@@ -65,15 +71,12 @@ impl PageList {
     }
 }
 
-/// It may be shown after `Shard::wait_until_durable`. The `Pages` for a position of frames are durable already.
+/// It may be shown after `Shard::wait_until_durable`.
 pub enum SyncPlan {
-    /// `pages` bring the replica to `pin`, and are none if it has that state. Only a position of a revision gets a
-    /// `revision` that describes `pin`.
+    /// `pages` bring the replica to `pin`, and are none if it has that state.
     Pages { pin: Arc<VersionPin>, revision: Revision, pages: PageList },
     /// The pages exceed `max_page_count`.
     TooManyPages,
-    /// Each of the replica's recent requests has found new commits. Its next request begins another pull.
-    TooManyRounds,
     /// The replica has all frames of its generation, and continues if this one is higher.
     EndOfGeneration(u32),
     /// No owner of this database has issued the position.
@@ -88,6 +91,7 @@ pub(crate) struct SyncState {
     inherited_commits: Vec<CommitIdentity>,
     index: ChangeIndex,
     frames: Option<FramePositions>,
+    open_pulls: OpenPulls,
 }
 
 impl SyncState {
@@ -115,7 +119,7 @@ impl SyncState {
         // The page that stands for an empty database counts.
         let selected_count =
             selection.as_ref().map_or(version.page_count.max(1), |pages| pages.len() as u32);
-        PageList { padding_count: 0, selection, selected_count }
+        PageList { selection, selected_count, ..PageList::default() }
     }
 }
 
@@ -152,7 +156,8 @@ impl Database {
             let (commit, stored_id) = (self.identify_commit(), self.stored.transaction_id);
             let create_state = || {
                 let index = ChangeIndex::new(stored_id);
-                Box::new(SyncState { id: None, inherited_commits: Vec::new(), index, frames: None })
+                let (id, inherited_commits, frames, open_pulls) = Default::default();
+                Box::new(SyncState { id, inherited_commits, index, frames, open_pulls })
             };
             self.sync.get_or_insert_with(create_state).inherited_commits.push(commit);
         }
@@ -178,6 +183,16 @@ impl Shard {
         const FIBONACCI_HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
         let hash = self.get_manifest().rollback_time_ms.wrapping_mul(FIBONACCI_HASH_FACTOR);
         (hash >> (u64::BITS - FIRST_GENERATION_BITS)) as u32
+    }
+
+    /// Returns whether a request at `position` continues a pull that has got its frames, and so needs no plan.
+    pub fn end_pull(&self, name: &DatabaseName, id: DatabaseId, position: FramePosition) -> bool {
+        let generation = position.generation.wrapping_sub(self.compute_generation_offset());
+        let Ok(mut state) = self.lock_if_serving() else { return false };
+        let sync = state.get_database(name, id).ok().and_then(|database| database.sync.as_mut());
+        sync.is_some_and(|sync| {
+            sync.open_pulls.remove_pull(FramePosition { generation, ..position })
+        })
     }
 
     pub fn plan_sync(
@@ -223,12 +238,7 @@ impl Shard {
         }
         let database = state.get_database(name, id)?;
         let (commit, stored_id) = (database.identify_commit(), database.stored.transaction_id);
-        let choice = match position {
-            ReplicaPosition::Revision(_) => VersionChoice::Logged,
-            ReplicaPosition::Frames(_) => VersionChoice::Durable,
-        };
-        // The durable LSN advances without the shard's lock, so the plan uses the version of its pin.
-        let pin = self.create_pin(&mut state, name, id, choice)?;
+        let pin = self.create_pin(&mut state, name, id, VersionChoice::Logged)?;
         let version = pin.get_version().ok_or(ShardError::Stopped)?;
         let database = state.get_database(name, id)?;
         let sync = database.sync.as_deref_mut().expect("the database has a generation");
@@ -248,7 +258,8 @@ impl Shard {
                 let mut frames = sync.frames.take().expect("the generation has begun");
                 let list_pages =
                     |transaction_id| sync.list_pages(&version, stored_id, transaction_id);
-                let step = frames.plan_step(position, &version, list_pages, max_page_count);
+                let now = runtime.get_monotonic_time();
+                let step = frames.plan_step(position, &version, list_pages, max_page_count, now);
                 sync.frames = Some(frames);
                 match step {
                     Ok(pages) => pages,
@@ -256,6 +267,9 @@ impl Shard {
                 }
             }
         };
+        if let Some(commit) = pages.as_ref().and_then(|pages| pages.commit_before_trailer) {
+            sync.open_pulls.add_pull(commit);
+        }
         Ok(match pages {
             Some(pages) if pages.get_count() > max_page_count => SyncPlan::TooManyPages,
             Some(pages) => SyncPlan::Pages {
@@ -278,7 +292,10 @@ impl Shard {
         let generation = previous.choose_successor(self.context.runtime.generate_random_u64());
         self.log_record(state, name, id, Change::Sync { generation: generation.0 }, None);
         let database = state.get_database(name, id)?;
-        let frames = FramePositions::new(generation, database.get_logged_version().transaction_id);
+        let transaction_id = database.get_logged_version().transaction_id;
+        let min_end_time =
+            self.context.runtime.get_monotonic_time() + self.context.config.snapshot_period;
+        let frames = FramePositions::new(generation, transaction_id, min_end_time);
         database.sync.as_mut().expect("the record has created it").frames = Some(frames);
         Ok(generation)
     }
