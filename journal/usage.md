@@ -9,26 +9,40 @@ never count twice, and be listed for millions of databases, also deleted ones.
 |---|---|
 | In each commit's record | Misses reads and rollbacks, and enlarges the commit path |
 | Only in snapshots | A crash loses 40 s, and a move takes no snapshot |
-| One object of increments for each incarnation | No shard is touched by reads. But a listing must merge all of them, and something must fold them exactly once into a sorted structure: a second catalog |
-| **A record of totals for each used database, every 5 s** | Takeovers, moves, the catalog, listings, deletions and the archive carry it with no code of their own |
+| A record of totals for each used database, every 5 s | Built and replaced. Takeovers, listings and the archive carried it with no code of their own. But a read then changed its shard: a record, a segment, a snapshot and a new catalog entry. The database stayed loaded for a minute, so a scan exceeded the idle budget, and a claim needed its catalog block |
+| An object for each shard | 205 writes a second for 1,024 shards |
+| In the heartbeat | No further request, but five times the bytes, in the object by which failures are detected |
+| Increments in an object for each incarnation | Something must fold them exactly once |
+| **Totals in one report for each incarnation** | One write in 5 s for a node, whatever is read |
 
-The first three were rejected on paper. The price of the choice is that a database that is only read still changes its shard: one snapshot in a period, and a new catalog entry.
-The writes are bounded by shards and time, not by reads.
+Those that were not built were rejected on paper. Totals merge by their maximum, so a copy may be applied any number of times, and need never be deleted in time. They pass through three stages, none of which loads a database:
 
-The first version logged all databases at once, which made one batch. Two simulated scenarios then failed: the failure rule took each burst for a surge of the load, and so never found
-a slow node. Turns by shard still failed one seed of nine, since a node with few shards logged unevenly. The databases now take turns by their random ids, and the rule's count of the load leaves these records out.
+1. *Unlogged*, in memory and in the report. The claim after a failure reads the report beside the sealed node record, and puts its shard's part in the manifest that it writes anyway. So a second failure needs no earlier report.
+2. *In the shard*, with any snapshot that something else has caused. A record gets them there at once: for a move, a deletion, a caller who asks for them, and beyond 16,384 databases, which bounds the report at about 700 KB.
+   The manifest lists the totals of catalog databases beside the catalog, and the replay of such a record reads no block.
+3. *In the catalog*, when a block is rewritten anyway, or once a manifest lists 128. A request may still be reading the old block then, so its totals stay in memory for one more round.
 
-Such a database cannot be evicted meanwhile, so a scan holds its rate times about a minute of them. That is open. Eviction first took the most recently used database in their place, which the simulator found;
-it now counts them as leaving. Records of increments, folded into the catalog without loading its databases, would remove the cost.
+The archive has no reports. A recovery has the totals of each shard's last snapshot or record, which include all that a billing job has seen.
+
+A burst of records once looked like a surge of the load to the failure rule, which then found no slow node. So the excess is logged 32 times in a period, and that rule leaves these records out.
 
 ## Counting once
 
 The engine reports a request's work to its meter, and the node adds it to the shard only when the response may leave. An attempt that ends with `Moved` is dropped, since the next owner runs it again.
 That happens while the request still delays a move, and stopping a shard logs the rest under the same lock, so a grant covers it. A response from a receipt has no meter.
-`Describe` and listings log what is pending and wait for it. Otherwise a crash would lower a total that a billing job has seen, and the job would take that for a reset.
+A database's description and the listings log what is pending and wait for it. Otherwise a crash would lower a total that a billing job has seen, and the job would take that for a reset.
 
-CPU time was first the thread's clock around the blocking job. Its two system calls had 1.8% of a saturated node's commits. Wall time needs none, but would bill a tenant for page fetches and for its neighbours.
-So only a job of under 0.5 ms counts its wall time. A longer one reads the clock at its end, and subtracts a reading that was at most 0.5 ms old at its start, as if the thread had computed since.
+## CPU time
+
+| Option | Result |
+|---|---|
+| The thread's clock around each job | Its two system calls had 1.8% of a saturated node's commits |
+| Wall time for jobs under 0.5 ms | Built and replaced. A job of 30 µs that is preempted or blocked for 400 µs is billed 14 times |
+| Scale wall time by the thread's measured ratio | Right in sum, but a tenant that blocks pays for the others |
+| **Measure one short job in 32, and count it 32 times** | Unbiased for each tenant. The standard error is 6% at 10,000 short requests and 0.6% at a million, by calculation |
+
+The sample is drawn before the job runs. A thread that has begun no job for 2 ms measures the next one exactly. A job of over 0.5 ms reads the clock at its end,
+and subtracts a reading that was at most 0.5 ms old at its start, as if the thread had computed since.
 
 ## Cost
 

@@ -90,6 +90,8 @@ pub enum Operation {
     Delete,
     /// Replies with `Info`.
     Describe,
+    /// Like `Describe`, with the usage of all earlier requests, which may take a record.
+    DescribeWithUsage,
     /// Like `Describe`, once the database's shard has stored a snapshot.
     WriteSnapshot,
     /// Changes the given settings and replies with `Info`.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::IncarnationId;
-use flotilla_format::keys::{LOG_HISTORY_PREFIX, format_heartbeat_key, parse_key_id};
+use flotilla_format::keys::{
+    LOG_HISTORY_PREFIX, format_heartbeat_key, format_usage_key, parse_key_id,
+};
 use flotilla_log::{LogExpiry, copy_blobs_to_main_bucket};
 use flotilla_shard::collect_sealed_log;
 use flotilla_store::read_registry;
@@ -40,9 +42,10 @@ impl Node {
                 .await
                 {
                     Ok(false) => {}
-                    Ok(true) if first_time.is_some() => {
-                        store.enqueue_deletion(vec![format_heartbeat_key(target)])
-                    }
+                    Ok(true) if first_time.is_some() => store.enqueue_deletion(vec![
+                        format_usage_key(target),
+                        format_heartbeat_key(target),
+                    ]),
                     Ok(true) => {
                         first_deletion_times.insert(target, self.runtime.get_monotonic_time());
                     }

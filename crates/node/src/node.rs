@@ -107,7 +107,7 @@ impl Node {
         let shards = OwnedShards::start(context.clone());
         runtime.spawn(
             Pool::Foreground,
-            shards.clone().log_usage_periodically(context.clone(), config.usage_period),
+            shards.clone().store_usage_periodically(context.clone(), config.usage_period),
         );
         let archiver = services.archive.map(|backends| {
             let archive = Store::new(runtime.clone(), &backends);

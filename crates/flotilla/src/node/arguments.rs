@@ -157,7 +157,7 @@ pub struct TuningArguments {
     #[arg(default_value_t = get_defaults().segment_period.into())]
     segment_period: DurationText,
 
-    /// Period at which usage totals are logged, which bounds the usage that a crash loses
+    /// Period at which usage totals are stored, which bounds the usage that a crash loses
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     #[arg(default_value_t = get_defaults().usage_period.into())]
     usage_period: DurationText,

@@ -114,7 +114,7 @@ async fn totals_neither_decrease_nor_exceed_the_counts_of_the_responses_across_k
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn reads_share_one_record_that_survives_a_crash() {
+async fn reads_log_no_record_and_their_usage_survives_a_crash() {
     let cluster = Cluster::start(configure_cluster(1).with_node_flag("--snapshot-period", "40s"))
         .await
         .unwrap();
@@ -127,8 +127,7 @@ async fn reads_share_one_record_that_survives_a_crash() {
         workload.send_statements(&client, "app0", &["SELECT * FROM sqlite_schema"]).await;
     }
     tokio::time::sleep(Duration::from_secs(7)).await;
-    let batch_count = count_batches().await - initial_count;
-    assert!((1.0..20.0).contains(&batch_count), "batch_count is {batch_count}");
+    assert_eq!(count_batches().await, initial_count);
     cluster.kill_all_nodes();
     cluster.start_stopped_nodes(CacheState::Deleted).await.unwrap();
     cluster.wait_until_healthy().await.unwrap();

@@ -35,8 +35,6 @@ impl Fixture {
         let config = ClusterConfig::new_small(BINARY, 1)
             .with_node_flag("--shard-count", &SHARD_COUNT.to_string())
             .with_node_flag("--segment-period", segment_period)
-            // The tests count records, and must know those of each object.
-            .with_node_flag("--usage-period", "24h")
             .with_node_flag("--snapshot-period", snapshot_period);
         let harness = Harness::new(Cluster::start(config).await.unwrap());
         let mut candidates = (0..).map(|index| format!("app{index}"));

@@ -22,7 +22,7 @@ use crate::harness::{BINARY, Harness, query_file};
 
 /// XXH3-64 of the file of each format version.
 const RELEASED_FIXTURE_HASHES: [u64; 4] =
-    [0x5feeab6af782e111, 0x96708a943eb3f022, 0x004d0c10cfbedce9, 0x8f6f2a7dff26f3d0];
+    [0x5feeab6af782e111, 0x96708a943eb3f022, 0x004d0c10cfbedce9, 0xabf8ff181a7f05c2];
 /// The last row that is in a layer, in a sealed log, and in the log of a node that was killed.
 const LAST_ROW_IDS: [u64; 3] = [30, 45, 50];
 /// This row is too large for a log batch, so it is in a blob.

@@ -17,7 +17,7 @@ use crate::harness::{BINARY, Harness, query_file};
 use crate::history::{COUNT_ITEMS, create_items, get_query_status, get_timestamp};
 
 /// XXH3-64 of the file.
-const FIXTURE_HASH: u64 = 0x6d04c170b5820571;
+const FIXTURE_HASH: u64 = 0x08d67cd2893ec551;
 /// Enough for a catalog block.
 const IDLE_DATABASE_COUNT: u32 = 40;
 const FIRST_ROW_COUNT: i64 = 20;
@@ -157,7 +157,7 @@ async fn run_workload(harness: &Harness) -> [(&'static str, String); 3] {
         node.client.create_database(&name).await.unwrap();
         node.client.execute_sql(&name, &[&sql]).await.unwrap();
     }
-    // Idle databases reach the catalog after 1.5 snapshot periods, and usage totals the log sooner.
+    // Idle databases reach the catalog after 1.5 snapshot periods.
     tokio::time::sleep(std::time::Duration::from_secs(15)).await;
 
     // These two changes stay in the log buckets.

@@ -150,10 +150,14 @@ impl Execution {
         self.describe().await
     }
 
-    pub(super) async fn describe(&self) -> Result<Reply, Failure> {
+    /// Totals that a caller has seen are durable, so they never decrease.
+    pub(super) async fn describe_with_usage(&self) -> Result<Reply, Failure> {
         let id = self.open_database().await?.metadata.id;
-        // Totals that a caller has seen are durable, so they never decrease.
         self.shard.log_usage(id..=id);
+        self.describe().await
+    }
+
+    pub(super) async fn describe(&self) -> Result<Reply, Failure> {
         let database = self.open_database().await?;
         self.wait_until_shard_is_visible().await?;
         Ok(self.create_info_reply(&database))

@@ -262,6 +262,7 @@ impl Execution {
             Operation::CheckCursorAccess => self.check_cursor_access().await.map(|_| Reply::Done),
             Operation::Delete => self.delete_database().await,
             Operation::Describe => self.describe().await,
+            Operation::DescribeWithUsage => self.describe_with_usage().await,
             Operation::WriteSnapshot => self.write_snapshot().await,
             Operation::Configure { max_size_bytes, restrictions, revokes_tokens } => {
                 let reply =
@@ -301,6 +302,7 @@ fn is_allowed(request: &Request) -> bool {
                 | FetchChunk(_)
                 | CheckCursorAccess
                 | Describe
+                | DescribeWithUsage
                 | BeginExport
                 | ReadExport { .. }
                 | EndTransfer { .. }

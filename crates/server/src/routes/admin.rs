@@ -153,7 +153,7 @@ async fn describe_database(
     NamePath(database): NamePath,
     _: Options,
 ) -> NamespaceResult {
-    Ok(Json(fetch_info(&state, database, Operation::Describe).await?.into()))
+    Ok(Json(fetch_info(&state, database, Operation::DescribeWithUsage).await?.into()))
 }
 
 async fn get_usage(
@@ -167,7 +167,10 @@ async fn get_usage(
         false => state.authenticate(token, &database)?,
     };
     <Options>::from_request(request, &()).await?;
-    match state.execute_as_client(Request::new(database, credential, Operation::Describe)).await? {
+    match state
+        .execute_as_client(Request::new(database, credential, Operation::DescribeWithUsage))
+        .await?
+    {
         Reply::Info(info) => Ok(Json(info.into())),
         _ => Err(ApiError::from_unexpected_reply()),
     }

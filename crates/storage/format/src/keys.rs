@@ -24,6 +24,10 @@ pub fn format_heartbeat_key(incarnation: IncarnationId) -> String {
     format!("{HEARTBEAT_PREFIX}{incarnation}")
 }
 
+pub fn format_usage_key(incarnation: IncarnationId) -> String {
+    format!("usage/{incarnation}")
+}
+
 pub fn format_log_history_key(incarnation: IncarnationId) -> String {
     format!("{LOG_HISTORY_PREFIX}{incarnation}")
 }

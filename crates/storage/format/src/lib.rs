@@ -40,7 +40,7 @@ pub use metadata::*;
 pub use receipt_file::{ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, ReceiptIndex};
 pub use record::{Change, Receipt, ReceiptKey, Record};
 pub use segment::{Section, SectionRef, SegmentIndex, SegmentRef, encode_segments};
-pub use usage::Usage;
+pub use usage::{Usage, UsageReport, UsageTotals};
 pub use validation::is_valid_page_size;
 
 /// A database file is stored, imported and exported in regions of this size.

@@ -11,7 +11,7 @@ use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     BatchPart, Catalog, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef,
     LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, ShardHistory, Slot,
-    StoredFormat, Usage, decode_extensible, encode_with_field, v1, v2,
+    StoredFormat, Usage, UsageTotals, decode_extensible, encode_with_field, v1, v2,
 };
 
 /// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.
@@ -203,6 +203,8 @@ pub struct Manifest {
     pub catalog: Catalog,
     /// The Unix time at which a recovery or a repair last gave up records of the shard, or 0.
     pub rollback_time_ms: u64,
+    /// A snapshot lists only databases of `catalog` here, whose blocks a read must not change.
+    pub usage: UsageTotals,
     /// In the field `HISTORY_TAG`, unless it is the default.
     #[serde(skip)]
     pub history: ShardHistory,

@@ -15,6 +15,8 @@ use crate::{
 const MAX_EXPANSION: usize = 256;
 /// Set in the length prefix of a record, except in format version 1.
 const VERSION_2_FLAG: u32 = 1 << 31;
+/// The index of `Change::Usage`.
+const USAGE_VARIANT: u32 = 7;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -96,10 +98,13 @@ impl Record {
         encode_compressed(self)
     }
 
-    /// Decodes only `name`, which is the first field in every version.
-    pub fn decode_name(bytes: &[u8]) -> Result<DatabaseName, FormatError> {
-        let name = postcard::take_from_bytes(&decompress_value(bytes)?.1).map(|(name, _)| name);
-        name.map_err(create_corruption_error)
+    /// Returns the database that a replay of the record needs, which is none for `Change::Usage`. It decodes only the
+    /// first fields, which are the same in every version.
+    pub fn decode_required_name(bytes: &[u8]) -> Result<Option<DatabaseName>, FormatError> {
+        let ((name, _, _, variant), _): ((DatabaseName, DatabaseId, u64, u32), _) =
+            postcard::take_from_bytes(&decompress_value(bytes)?.1)
+                .map_err(create_corruption_error)?;
+        Ok((variant != USAGE_VARIANT).then_some(name))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {

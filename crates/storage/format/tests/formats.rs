@@ -101,6 +101,13 @@ fn create_entries() -> Vec<LogEntry> {
     (4..).zip(payloads).map(create_entry).collect()
 }
 
+fn create_usage_report() -> UsageReport {
+    let mut totals = UsageTotals::default();
+    let usage = Usage { request_count: 3, cpu_time_us: u64::MAX, ..Usage::default() };
+    totals.raise_totals(&"idle".parse().unwrap(), DATABASE, usage);
+    UsageReport { version: 2, shards: [(ShardId(5), (Sequence(11), totals))].into() }
+}
+
 fn create_manifest() -> Manifest {
     let metadata = DatabaseMetadata {
         id: DATABASE,
@@ -229,6 +236,7 @@ fn check_golden_files(version: u16) {
         }
         let golden = read_golden_file(&format!("record{index}"), version, &record.encode());
         assert_eq!(Record::decode(&golden).unwrap(), record);
+        assert_eq!(Record::decode_required_name(&golden), Ok(Some(record.name)));
     }
 }
 
@@ -278,6 +286,8 @@ fn golden_files_of_every_version_decode_to_the_same_values() {
     manifest.catalog.blocks.push(describe_block(&block));
     manifest.catalog.deleted.push("gone".parse().unwrap());
     manifest.catalog.add_live_bytes(&block.0[0]);
+    manifest.usage = create_usage_report().shards[&ShardId(5)].1.clone();
+    check_golden_file("usage", 4, create_usage_report());
     check_golden_file("catalog-block", 4, block);
     check_golden_file("watermark", 4, ManifestWatermark::from(&manifest));
     check_golden_file("manifest", 4, manifest);
@@ -505,6 +515,8 @@ fn records_that_version_4_has_added_match_their_golden_files() {
         ),
     ] {
         let record = Record { change, ..create_records().remove(0) };
+        let required_name = (name != "record-usage").then(|| record.name.clone());
+        assert_eq!(Record::decode_required_name(&record.encode()), Ok(required_name));
         assert_eq!(Record::decode(&read_golden_file(name, 4, &record.encode())), Ok(record));
     }
 }
@@ -607,5 +619,6 @@ proptest! {
         }
         let (manifest, step) = create_history();
         prop_assert!(check_object(manifest, offset, byte) && check_object(step, offset, byte));
+        prop_assert!(check_object(create_usage_report(), offset, byte));
     }
 }

@@ -9,11 +9,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flotilla_format::keys::{
-    format_manifest_key, format_node_key, format_segment_key, format_slot_key,
+    format_manifest_key, format_node_key, format_segment_key, format_slot_key, format_usage_key,
 };
 use flotilla_format::{
     BatchPart, FormatError, IncarnationId, InheritedLog, LogEntry, LostRecords, NodeRecord,
-    NodeStatus, Section, SectionRef, SegmentIndex, SegmentRef, Sequence, ShardId,
+    NodeStatus, Section, SectionRef, SegmentIndex, SegmentRef, Sequence, ShardId, UsageReport,
 };
 use flotilla_store::{ObjectError, Store, decode_object};
 use futures::future::join_all;
@@ -51,6 +51,7 @@ pub struct LogReader {
     record: tokio::sync::Mutex<Option<(u64, SharedRead<NodeRecord>)>>,
     indexes: SharedReads<BTreeMap<ShardId, SectionRef>>,
     index_permits: Semaphore,
+    usage: OnceCell<UsageReport>,
 }
 
 impl LogReaders {
@@ -72,6 +73,7 @@ impl LogReaders {
                 record: None.into(),
                 indexes: Mutex::default(),
                 index_permits: Semaphore::new(2 * MAX_CONCURRENT_READS),
+                usage: OnceCell::new(),
             });
             readers.insert(incarnation, (now, Arc::downgrade(&reader)));
             reader
@@ -160,6 +162,20 @@ impl LogReader {
             read_number > number || latest.is_some_and(is_newer)
         });
         Ok(Some(read.await?).filter(|latest| is_newer(latest)))
+    }
+
+    /// An incarnation that has had no request has no report. A corrupt one must not keep its shards from serving.
+    pub async fn read_usage(&self) -> &UsageReport {
+        let read_report =
+            async || match self.store.read_value(&format_usage_key(self.incarnation)).await {
+                Ok(report) => report.value,
+                Err(ObjectError::Missing(_)) => UsageReport::default(),
+                Err(error) => {
+                    tracing::error!(%error, "dropping the latest usage of a failed node");
+                    UsageReport::default()
+                }
+            };
+        self.usage.get_or_init(read_report).await
     }
 
     /// Returns the sections of one segment, by shard.

@@ -19,6 +19,7 @@ use futures::future::{join, try_join};
 use crate::release::check_epoch;
 use crate::replica::compute_buffer_bytes;
 use crate::snapshot::StoredSnapshot;
+use crate::usage::claim_reported_usage;
 use crate::watermark::{StoredWatermark, check_version};
 use crate::{Grant, Replica, Shard, ShardContext};
 
@@ -117,22 +118,28 @@ pub async fn claim_shard(
     loop {
         check_epoch(id, &current.value, min_epoch)?;
         let reader = current.value.owner.map(|owner| context.log_readers.open_reader(owner));
+        let mut usage_report = None;
         let log = match (&reader, find_grant(&current.value)) {
             (None, _) => None,
             // An earlier claim was stored but not completed, or a release was undone.
             _ if current.value.owner == Some(context.incarnation) => context.locate_own_records(id),
             (Some(_), Some(grant)) => Some(grant.log.clone()),
-            (Some(reader), None) => match locate_sealed_records(reader, id).await? {
-                None if replica.take().is_some() => {
-                    current = store.read_value(&key).await?;
-                    continue;
+            (Some(reader), None) => {
+                let (log, report) =
+                    join(locate_sealed_records(reader, id), reader.read_usage()).await;
+                usage_report = Some(report);
+                match log? {
+                    None if replica.take().is_some() => {
+                        current = store.read_value(&key).await?;
+                        continue;
+                    }
+                    None => {
+                        let (owner, epoch) = (reader.get_incarnation(), current.value.epoch);
+                        return Ok(ClaimOutcome::Owned { owner, epoch });
+                    }
+                    log => log,
                 }
-                None => {
-                    let (owner, epoch) = (reader.get_incarnation(), current.value.epoch);
-                    return Ok(ClaimOutcome::Owned { owner, epoch });
-                }
-                log => log,
-            },
+            }
         };
         // A grant spares a move the wait for the watermark.
         let min_version = match find_grant(&current.value) {
@@ -154,6 +161,7 @@ pub async fn claim_shard(
             manifest.inherited.clear();
         }
         log.iter().for_each(|log| manifest.inherit_log(log.clone()));
+        usage_report.inspect(|report| claim_reported_usage(&mut manifest, id, report));
         manifest.version += 1;
         manifest.epoch += 1;
         manifest.owner = Some(context.incarnation);
@@ -285,8 +293,9 @@ fn start_shard(
     context: &Arc<ShardContext>,
     manifest: &Versioned<Manifest>,
     watermark: StoredWatermark,
-    Replica { id, packs, contents, .. }: Replica,
+    Replica { id, packs, mut contents, .. }: Replica,
 ) -> ClaimOutcome {
+    contents.inherit_usage(&manifest.value.usage);
     let epoch = manifest.value.epoch;
     // An earlier owner may have left packs behind, so the first maintenance sweeps for them.
     let stored = StoredSnapshot::new(manifest, watermark, if epoch > Epoch(1) { 0 } else { 2 });

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use flotilla_budget::{Account, Charge, Kind, WriteBudget};
 use flotilla_format::{
     Change, DatabaseMetadata, DatabaseName, DeletionEvent, FormatError, Manifest, Record, Sequence,
+    UsageTotals,
 };
 use flotilla_pages::{PackSet, Version};
 
@@ -21,6 +22,8 @@ pub(crate) struct ShardContents {
     /// Those that are loaded.
     pub databases: BTreeMap<DatabaseName, Database>,
     pub catalog: LoadedCatalog,
+    /// The totals that the stored entries of their databases may lack, as of the last record.
+    pub usage: UsageTotals,
     pub receipts: Receipts,
     /// Those after the checkpoint.
     pub deletions: Vec<DeletionEvent>,
@@ -40,15 +43,18 @@ impl ShardContents {
             .map(|entry| (entry.name.clone(), Database::from_entry(packs, budget, entry)));
         let receipts = Receipts::load(packs, manifest);
         let databases = databases.collect();
-        Self {
+        let mut contents = Self {
             sequence: manifest.checkpoint,
             databases,
             catalog: LoadedCatalog::new(packs, &manifest.catalog),
+            usage: UsageTotals::default(),
             receipts,
             deletions: Vec::new(),
             backlog: Backlog::default(),
             account: budget.create_account(),
-        }
+        };
+        contents.inherit_usage(&manifest.usage);
+        contents
     }
 
     /// Returns why `record` cannot be the next one of its database, which is loaded if it exists.
@@ -57,6 +63,7 @@ impl ShardContents {
             (Change::Create { .. } | Change::Undelete { .. }, database) => {
                 database.map(|_| "it already exists")
             }
+            (Change::Usage { .. }, _) => None,
             (_, None) => Some("it does not exist"),
             (_, Some(database)) if database.metadata.id != record.database_id => {
                 Some("it has another id")
@@ -129,7 +136,7 @@ impl ShardContents {
                     created_at_ms: first_creation_ms.unwrap_or(unix_time_ms),
                     last_commit_at_ms: unix_time_ms,
                     written_bytes: 0,
-                    usage: Default::default(),
+                    usage: self.usage.get_totals(database_id).unwrap_or_default(),
                     sync_generation: 0,
                 };
                 let version = Version::new(database_id, 0, page_size, page_count, opened_layers);
@@ -147,6 +154,7 @@ impl ShardContents {
                 }
                 self.databases.insert(name, database);
             }
+            (Change::Usage { totals }, _) => self.raise_usage(&name, database_id, totals),
             (Change::Create { .. } | Change::Undelete { .. }, Some(_)) | (_, None) => {
                 unreachable!("`find_conflict` found none")
             }
@@ -154,7 +162,6 @@ impl ShardContents {
                 database.metadata.settings = settings;
             }
             (Change::Unchanged, Some(_)) => {}
-            (Change::Usage { totals }, Some(database)) => database.metadata.usage = totals,
             (Change::Sync { generation }, Some(database)) => {
                 database.metadata.sync_generation = generation;
                 database.record_inherited_state();
@@ -163,6 +170,7 @@ impl ShardContents {
                 self.deletions.push(describe_event(&name, database, sequence, unix_time_ms, false));
                 self.backlog.remove_database(database);
                 self.databases.remove(&name);
+                self.usage.0.remove(&database_id);
                 self.catalog.deleted.insert(name);
             }
             (Change::Commit { page_count, diffs, .. }, Some(database)) => {

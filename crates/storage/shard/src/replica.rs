@@ -1,14 +1,13 @@
 //! A copy of a shard that does not serve: a snapshot, and the log records that have been replayed on it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_budget::{Charge, Kind, WriteBudget};
 use flotilla_format::{
-    Change, DatabaseName, FormatError, InheritedLog, LogEntry, Manifest, Payload, Record, Sequence,
-    ShardId,
+    DatabaseName, FormatError, InheritedLog, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, get_max_record_bytes, read_record_bytes};
 use flotilla_pages::{PackSet, PageError, PageStore};
@@ -83,6 +82,7 @@ impl Replica {
         (base.epoch, base.checkpoint, &base.pack_sizes)
             == (manifest.epoch, manifest.checkpoint, &manifest.pack_sizes)
             && (&base.databases, &base.catalog) == (&manifest.databases, &manifest.catalog)
+            && base.usage == manifest.usage
     }
 
     /// Reads the records that the replica lacks: those of the inherited logs, and then those of `log`.
@@ -120,40 +120,17 @@ impl Replica {
         Ok(())
     }
 
-    /// Loads the databases of the inline `entries`. Returns those that it cannot load and that have only records of
-    /// their usage: a read must not make the whole shard depend on a catalog block.
-    async fn load_changed_databases(
-        &mut self,
-        entries: &[LogEntry],
-    ) -> Result<BTreeSet<DatabaseName>, PageError> {
-        let mut unreadable_names = BTreeSet::new();
+    /// Loads the databases that the inline `entries` change.
+    async fn load_changed_databases(&mut self, entries: &[LogEntry]) -> Result<(), PageError> {
         if self.contents.catalog.is_empty() {
-            return Ok(unreadable_names);
+            return Ok(());
         }
         // The replay reports a record that cannot be decoded.
-        let records = Vec::from_iter(entries.iter().filter_map(|entry| match &entry.payload {
-            Payload::Inline(bytes) => Some(bytes),
+        let names = entries.iter().filter_map(|entry| match &entry.payload {
+            Payload::Inline(bytes) => Record::decode_required_name(bytes).ok()?,
             _ => None,
-        }));
-        let names =
-            BTreeSet::from_iter(records.iter().filter_map(|bytes| Record::decode_name(bytes).ok()));
-        if self.contents.load_databases(&self.packs, Some(names.clone())).await.is_err() {
-            let records = records.iter().filter_map(|bytes| Record::decode(bytes).ok());
-            let changed = records.filter(|record| !matches!(record.change, Change::Usage { .. }));
-            let changed_names = changed.map(|record| record.name).collect();
-            self.contents.load_databases(&self.packs, Some(changed_names)).await?;
-            for name in names {
-                if self
-                    .contents
-                    .load_databases(&self.packs, Some([name.clone()].into()))
-                    .await
-                    .is_err()
-                {
-                    unreadable_names.insert(name);
-                }
-            }
-        }
-        Ok(unreadable_names)
+        });
+        self.contents.load_databases(&self.packs, Some(names.collect())).await
     }
 
     /// Applies `entries`, which must be the next records in order, and extends `reservation` as their pages need.
@@ -163,7 +140,7 @@ impl Replica {
         entries: Vec<LogEntry>,
         mut reservation: Charge,
     ) -> Result<ControlFlow<u64>, PageError> {
-        let unreadable_names = self.load_changed_databases(&entries).await?;
+        self.load_changed_databases(&entries).await?;
         let store = &self.store;
         let blobs: Vec<_> = (entries.iter())
             .filter(|entry| !matches!(entry.payload, Payload::Inline(_)))
@@ -203,11 +180,7 @@ impl Replica {
                     .load_databases(&self.packs, Some([record.name.clone()].into()))
                     .await?;
             }
-            if unreadable_names.contains(&record.name)
-                && matches!(record.change, Change::Usage { .. })
-            {
-                tracing::error!(database = %record.name, "dropping the latest usage of a database in a damaged catalog block");
-            } else if entry.sequence <= lost.last_sequence
+            if entry.sequence <= lost.last_sequence
                 && self.contents.find_conflict(&record).is_some()
             {
                 *self.dropped_changes.entry(record.name).or_default() += 1;

@@ -128,7 +128,7 @@ impl Shard {
             contents,
             positions: LogPositions::default(),
             pins: Pins::default(),
-            unlogged_usage: UnloggedUsage::new(),
+            unlogged_usage: UnloggedUsage::default(),
         };
         Arc::new(Self {
             id,

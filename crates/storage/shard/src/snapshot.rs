@@ -8,7 +8,7 @@ use std::time::Duration;
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{
     Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, DeletionEvent, Epoch, FormatError, Lsn,
-    Manifest, PackId, Sequence, StoredFormat,
+    Manifest, PackId, Sequence, StoredFormat, UsageTotals,
 };
 use flotilla_pages::{Layers, PackSet, PackWriter, Version};
 use flotilla_runtime::Pool;
@@ -62,6 +62,8 @@ struct Cut {
     deleted: Vec<DatabaseName>,
     deletions: Vec<DeletionEvent>,
     receipts: ReceiptCut,
+    /// `databases` have theirs too.
+    usage: UsageTotals,
 }
 
 struct DatabaseCut {
@@ -304,6 +306,7 @@ impl Shard {
             return None;
         }
         state.positions.first_lsn_after_cut = None;
+        let usage = state.collect_usage();
         let contents = &mut state.contents;
         let databases = contents.databases.iter();
         let databases =
@@ -315,8 +318,11 @@ impl Shard {
             layers: database.stored.layers.clone(),
             layers_transaction_id: database.stored.transaction_id,
         });
+        let mut databases = Vec::from_iter(databases);
+        databases.iter_mut().for_each(|database| usage.apply_to_metadata(&mut database.metadata));
         Some(Cut {
-            databases: databases.collect(),
+            databases,
+            usage,
             deleted: contents.catalog.deleted.iter().cloned().collect(),
             deletions: contents.deletions.clone(),
             sequence: contents.sequence,
@@ -353,6 +359,7 @@ impl Shard {
         state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
         state.contents.deletions.retain(|event| event.sequence > cut.sequence);
         state.contents.receipts.apply_cut(&cut.receipts);
+        state.apply_stored_usage(&cut.usage, cut.databases.iter().map(|entry| entry.metadata.id));
         (previous_versions, state.contents.backlog.remove_records(cut.sequence))
     }
 }
@@ -398,8 +405,11 @@ fn describe_cut(cut: &Cut, all_layers: &[Layers], catalog: &Catalog) -> Manifest
         layers: layers.iter().map(|layer| layer.reference).collect(),
     });
     let catalog = Catalog { deleted: cut.deleted.clone(), ..catalog.clone() };
+    let mut usage = cut.usage.clone();
+    cut.databases.iter().for_each(|database| drop(usage.0.remove(&database.metadata.id)));
     Manifest {
         checkpoint: cut.sequence,
+        usage,
         databases: databases.collect(),
         catalog,
         ..Manifest::default()

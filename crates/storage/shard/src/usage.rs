@@ -1,38 +1,109 @@
-//! Sums each database's usage in memory, and logs its totals at intervals. `journal/usage.md` has the reasons.
+//! Keeps each database's usage totals without making a read change its shard. `journal/usage.md` has the reasons.
+//!
+//! A request raises the *unlogged* totals, which one report of the incarnation stores for all shards, and which a claim
+//! takes from there. They join the shard's contents with any snapshot, or with a record. No step loads a database.
 
-use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{Change, DatabaseId, DatabaseName, Usage};
+use flotilla_format::keys::format_usage_key;
+use flotilla_format::{
+    Change, DatabaseId, DatabaseName, Manifest, ShardId, StoredFormat, Usage, UsageReport,
+    UsageTotals,
+};
+use flotilla_runtime::Pool;
+use flotilla_store::{PutCondition, PutOutcome};
 use futures::future::join;
 
+use crate::contents::ShardContents;
 use crate::shard::ShardState;
-use crate::{DatabaseLease, OwnedShards, Shard, ShardContext};
+use crate::watermark::create_condition;
+use crate::{OwnedShards, Shard, ShardContext};
 
-/// The databases take turns, by the highest bits of their random ids. One burst would delay commits.
-const GROUP_BITS: u32 = 5;
+/// A report has one database for each this many bytes of `max_idle_database_bytes`: by default 16,384, in about 700 KB.
+const IDLE_BYTES_PER_REPORTED_DATABASE: u64 = 2048;
+/// The excess is logged in this many parts in each period. One burst would delay commits.
+const EXCESS_CHECKS_PER_PERIOD: u32 = 32;
 
-/// The usage that is in no record yet. Each of its databases exists, and its lease keeps it loaded.
-pub(crate) type UnloggedUsage = BTreeMap<DatabaseId, (DatabaseName, Usage, DatabaseLease)>;
+#[derive(Default)]
+pub(crate) struct UnloggedUsage {
+    /// Each of its databases exists.
+    totals: UsageTotals,
+    /// Since the last report.
+    has_grown: bool,
+}
+
+impl ShardContents {
+    /// A loaded database always has the totals of `usage` too.
+    pub fn raise_usage(&mut self, name: &DatabaseName, id: DatabaseId, totals: Usage) {
+        self.usage.raise_totals(name, id, totals);
+        if let Some(database) = self.databases.get_mut(name) {
+            self.usage.apply_to_metadata(&mut database.metadata);
+        }
+    }
+
+    /// Adds the totals of the databases that have not been deleted since the checkpoint.
+    pub fn inherit_usage(&mut self, usage: &UsageTotals) {
+        usage.iterate_totals().for_each(|(name, id, totals)| self.raise_usage(name, id, totals));
+        for event in self.deletions.iter().filter(|event| !event.is_reversal) {
+            self.usage.0.remove(&event.metadata.id);
+        }
+    }
+}
+
+/// Adds the totals of `report` to the `manifest` of a claim, so that no later claim needs that report.
+pub(crate) fn claim_reported_usage(manifest: &mut Manifest, id: ShardId, report: &UsageReport) {
+    // A later snapshot has all of them, and the deletions before it are unknown.
+    let usage = report.shards.get(&id).filter(|(sequence, _)| *sequence >= manifest.checkpoint);
+    usage.inspect(|(_, usage)| manifest.usage.merge_totals(usage));
+}
+
+impl ShardState {
+    /// Returns all totals that the stored entry of their database may lack.
+    pub fn collect_usage(&self) -> UsageTotals {
+        let mut usage = self.contents.usage.clone();
+        usage.merge_totals(&self.unlogged_usage.totals);
+        usage
+    }
+
+    /// Call it once a manifest has `usage`, which is from `collect_usage`. The totals of `entry_ids` are in its entries.
+    pub fn apply_stored_usage(
+        &mut self,
+        usage: &UsageTotals,
+        entry_ids: impl Iterator<Item = DatabaseId>,
+    ) {
+        for (name, id, totals) in usage.iterate_totals() {
+            // Otherwise the contents have the totals, or the database is deleted.
+            if self.unlogged_usage.totals.get_totals(id).is_some() {
+                self.contents.raise_usage(name, id, totals);
+                self.unlogged_usage.totals.remove_stored(id, totals);
+            }
+        }
+        for id in entry_ids {
+            usage.get_totals(id).inspect(|totals| self.contents.usage.remove_stored(id, *totals));
+        }
+    }
+}
 
 impl Shard {
     /// Does nothing if the database is deleted or the shard has stopped.
-    pub fn add_usage(&self, name: &DatabaseName, id: DatabaseId, usage: Usage) {
+    pub fn add_usage(&self, name: &DatabaseName, id: DatabaseId, mut usage: Usage) {
         let Ok(mut state) = self.lock_if_serving() else { return };
-        if let Some((_, sum, _)) = state.unlogged_usage.get_mut(&id) {
-            *sum += usage;
-        } else if state.get_database(name, id).is_ok() {
-            let (lease, _) = state.contents.acquire_lease(name);
-            state.unlogged_usage.insert(id, (name.clone(), usage, lease));
+        state.unlogged_usage.has_grown = true;
+        if let Some((_, totals)) = state.unlogged_usage.totals.0.get_mut(&id) {
+            *totals += usage;
+        } else if let Ok(database) = state.get_database(name, id) {
+            usage += database.metadata.usage;
+            state.unlogged_usage.totals.raise_totals(name, id, usage);
         }
     }
 
     /// Adds the usage so far of the databases with `ids` to their metadata. It is durable after `wait_until_durable`.
     pub fn log_usage(&self, ids: impl RangeBounds<DatabaseId>) {
         // Commits get the lock between two records.
-        let ids = Vec::from_iter(self.state.lock().unlogged_usage.range(ids).map(|(id, _)| *id));
+        let ids =
+            Vec::from_iter(self.state.lock().unlogged_usage.totals.0.range(ids).map(|(id, _)| *id));
         for id in ids {
             let Ok(mut state) = self.lock_if_serving() else { return };
             self.log_database_usage(&mut state, id);
@@ -40,14 +111,13 @@ impl Shard {
     }
 
     pub(crate) fn log_remaining_usage(&self, state: &mut ShardState) {
-        while let Some(id) = state.unlogged_usage.keys().next().copied() {
+        while let Some(id) = state.unlogged_usage.totals.0.keys().next().copied() {
             self.log_database_usage(state, id);
         }
     }
 
     pub(crate) fn log_database_usage(&self, state: &mut ShardState, id: DatabaseId) {
-        let Some((name, mut totals, _lease)) = state.unlogged_usage.remove(&id) else { return };
-        totals += state.get_database(&name, id).expect("a deletion logs the usage").metadata.usage;
+        let Some((name, totals)) = state.unlogged_usage.totals.0.remove(&id) else { return };
         self.log_record(state, &name, id, Change::Usage { totals }, None);
         self.context.log.count_periodic_entry();
     }
@@ -55,26 +125,86 @@ impl Shard {
 
 impl OwnedShards {
     /// Call it on `Pool::Foreground`, since it takes the locks that commits need.
-    pub async fn log_usage(self: Arc<Self>, ids: impl RangeBounds<DatabaseId> + Clone) {
+    pub async fn log_usage(self: Arc<Self>) {
         for shard in self.get_all() {
-            shard.log_usage(ids.clone());
+            shard.log_usage(..);
             tokio::task::coop::consume_budget().await;
         }
     }
 
-    pub async fn log_usage_periodically(
+    /// A crash loses the usage of about `period`. Call it on `Pool::Foreground`.
+    pub async fn store_usage_periodically(
         self: Arc<Self>,
         context: Arc<ShardContext>,
         period: Duration,
     ) {
-        for group in (0..1 << GROUP_BITS).cycle() {
-            // Records would accumulate while the log or the checkpoints are stalled, and sums do not.
+        join(self.write_usage_reports(&context, period), self.log_excess_usage(&context, period))
+            .await;
+    }
+
+    async fn write_usage_reports(&self, context: &ShardContext, period: Duration) {
+        let (mut version, mut condition) = (0, PutCondition::Absent);
+        let mut timer = context.runtime.sleep(period);
+        loop {
+            timer.await;
+            timer = context.runtime.sleep(period);
+            version += 1;
+            let Some(report) = self.collect_usage_report(version).await else { continue };
+            // The previous report is the only copy of the totals whose records are not durable.
+            context.log.wait_until_durable(context.log.get_last_lsn()).await;
+            let (store, key) =
+                (context.checkpoint_store.clone(), format_usage_key(context.incarnation));
+            // Without the condition, a delayed write could replace a later report.
+            let write = async move {
+                let bytes = report.encode();
+                loop {
+                    match store.put_if(&key, bytes.clone(), condition).await {
+                        PutOutcome::Stored(version) => return PutCondition::Matches(version),
+                        PutOutcome::Superseded(object) => {
+                            condition = create_condition(object.as_ref())
+                        }
+                    }
+                }
+            };
+            condition = context.runtime.run_on(Pool::Background, write).await;
+        }
+    }
+
+    /// Returns `None` if no request has ended since the last call.
+    async fn collect_usage_report(&self, version: u64) -> Option<UsageReport> {
+        let (mut report, mut has_grown) =
+            (UsageReport { version, ..UsageReport::default() }, false);
+        for shard in self.get_all() {
+            tokio::task::coop::consume_budget().await;
+            let ShardState { contents, unlogged_usage, .. } = &mut *shard.state.lock();
+            has_grown |= std::mem::take(&mut unlogged_usage.has_grown);
+            if !unlogged_usage.totals.0.is_empty() {
+                report.shards.insert(shard.id, (contents.sequence, unlogged_usage.totals.clone()));
+            }
+        }
+        has_grown.then_some(report)
+    }
+
+    /// Bounds the report. The shards with the most databases go first, since each then needs a snapshot.
+    async fn log_excess_usage(&self, context: &ShardContext, period: Duration) {
+        let max_count = context.config.max_idle_database_bytes / IDLE_BYTES_PER_REPORTED_DATABASE;
+        loop {
+            // Records would accumulate while the log or the checkpoints are stalled, and totals do not.
             let durability = context.log.wait_until_durable(context.log.get_last_lsn());
-            join(context.runtime.sleep(period / (1 << GROUP_BITS)), durability).await;
-            if !context.is_write_budget_short() {
-                let first_id: u128 = group << (u128::BITS - GROUP_BITS);
-                let ids = DatabaseId(first_id)..=DatabaseId(first_id | u128::MAX >> GROUP_BITS);
-                self.clone().log_usage(ids).await;
+            join(context.runtime.sleep(period / EXCESS_CHECKS_PER_PERIOD), durability).await;
+            let count_databases = |shard: Arc<Shard>| {
+                let count = shard.state.lock().unlogged_usage.totals.0.len();
+                (count as u64, shard)
+            };
+            let mut shards = Vec::from_iter(self.get_all().into_iter().map(count_databases));
+            let mut total_count: u64 = shards.iter().map(|(count, _)| count).sum();
+            if total_count > max_count && !context.is_write_budget_short() {
+                shards.sort_by_key(|(count, _)| *count);
+                while let Some((count, shard)) = shards.pop().filter(|_| total_count > max_count) {
+                    shard.log_usage(..);
+                    total_count -= count;
+                    tokio::task::coop::consume_budget().await;
+                }
             }
         }
     }

@@ -143,8 +143,6 @@ pub async fn run_snapshot_under_expired_lease() -> Result<(), Failure> {
     let mut config = ClusterConfig::new(3, 1, 1);
     config.node.read_lease = Duration::from_secs(4);
     config.node.snapshot_period = Duration::from_millis(500);
-    // The successor must store no manifest after the copy that the script puts back.
-    config.node.usage_period = Duration::from_hours(24);
     run_script(config, async |cluster| {
         let (owner, key) = (cluster.find_owner(0)?, format_manifest_key(cluster.get_shard(0)));
         let (process, held_snapshot) = cluster.pause_during_snapshot(&owner).await?;

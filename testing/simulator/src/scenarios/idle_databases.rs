@@ -23,10 +23,10 @@ use crate::statistics::get_statistics;
 
 const SHARD: ShardId = ShardId(0);
 const DRAIN_TIME: Duration = Duration::from_secs(15);
-const SNAPSHOT_PERIOD: Duration = Duration::from_secs(1);
+pub(super) const SNAPSHOT_PERIOD: Duration = Duration::from_secs(1);
 
 /// Starts the first of two machines. Each database has its index in table `t`, and a block of its own.
-async fn create_catalog(
+pub(super) async fn create_catalog(
     database_count: usize,
     change_config: impl FnOnce(&mut NodeConfig),
 ) -> Result<(Rc<Cluster>, Vec<DatabaseName>), Failure> {
@@ -73,7 +73,7 @@ async fn read_ranges(cluster: &Cluster) -> Result<Vec<Vec<DatabaseName>>, String
     result.await.map_err(|error| error.to_string())
 }
 
-async fn restart_with_empty_cache(cluster: &Cluster) -> Result<(), Failure> {
+pub(super) async fn restart_with_empty_cache(cluster: &Cluster) -> Result<(), Failure> {
     cluster.machines[0].kill();
     cluster.machines[0].disk.erase();
     cluster.start_machines(1).await
@@ -175,8 +175,6 @@ pub async fn run_scan_of_idle_databases() -> Result<(), Failure> {
     let set_budget =
         |config: &mut NodeConfig| config.max_idle_database_bytes = MAX_LOADED_COUNT * 1500;
     let (cluster, names) = create_catalog(150, set_budget).await?;
-    // A claim would load the databases whose usage is only in the log.
-    sleep(60 * SNAPSHOT_PERIOD).await;
     restart_with_empty_cache(&cluster).await?;
     let count_events = |name| get_statistics().get_count(name);
     let [old_load_count, old_eviction_count] =
@@ -185,7 +183,8 @@ pub async fn run_scan_of_idle_databases() -> Result<(), Failure> {
         check_database(&cluster, name).await?;
         check_database(&cluster, &names[0]).await?;
     }
-    sleep(30 * SNAPSHOT_PERIOD).await;
+    // One round of eviction, which must wait for no snapshot.
+    sleep(Duration::from_millis(600)).await;
     check_database(&cluster, &names[0]).await?;
     let load_count = count_events("flotilla_catalog_loads_total") - old_load_count;
     let loaded_count =

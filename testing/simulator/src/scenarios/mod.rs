@@ -29,6 +29,7 @@ mod revocation;
 mod script;
 mod stopped_shards;
 mod transactions;
+mod usage;
 mod write_budget;
 mod zone_outages;
 mod zone_rules;
@@ -241,6 +242,10 @@ pub enum Scenario {
     SlowRepairDuringDrain,
     /// Reads visit more idle databases than memory keeps.
     ScanOfIdleDatabases,
+    /// Idle databases are only read, and then their owner and its successor are killed.
+    ReadsOfIdleDatabases,
+    /// Usage totals stay exact through the catalog, deletions, drains and kills after a report.
+    UsageThroughCatalog,
     /// Merges stall during a database's last writes.
     IdleAfterStalledMerges,
     /// The same, and its owner is killed.
@@ -604,6 +609,8 @@ impl Scenario {
             Self::CorruptCatalogBlock => idle_databases::run_corrupt_catalog_block().await,
             Self::SlowRepairDuringDrain => idle_databases::run_slow_repair_during_drain().await,
             Self::ScanOfIdleDatabases => idle_databases::run_scan_of_idle_databases().await,
+            Self::ReadsOfIdleDatabases => usage::run_reads_of_idle_databases().await,
+            Self::UsageThroughCatalog => usage::run_usage_through_catalog().await,
             Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,
             Self::AgedLoad => limited_links::run_aged_load().await,

@@ -132,6 +132,16 @@ fn slow_repair_during_a_drain_keeps_the_packs_of_idle_databases() {
 }
 
 #[test]
+fn reads_store_only_a_usage_report_which_survives_two_kills() {
+    assert_seeds_pass(Scenario::ReadsOfIdleDatabases, 4);
+}
+
+#[test]
+fn usage_totals_stay_exact_through_the_catalog() {
+    assert_seeds_pass(Scenario::UsageThroughCatalog, 24);
+}
+
+#[test]
 fn idle_databases_are_evicted_by_their_budget() {
     assert_seeds_pass(Scenario::ScanOfIdleDatabases, 2);
 }

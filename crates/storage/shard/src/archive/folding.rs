@@ -229,6 +229,7 @@ impl Replay {
         let (version, checkpoint) = (base.version + 1, last_sequence + 1);
         let mut manifest =
             Manifest { version, epoch, checkpoint, databases, catalog, ..Manifest::default() };
+        manifest.usage = contents.usage.clone();
         manifest.rollback_time_ms = output.get_runtime().get_unix_time().as_millis() as u64;
         contents.catalog.remove_superseded_bytes(&mut manifest);
         manifest.pack_sizes = crate::snapshot::list_pack_sizes(&packs, &manifest);

@@ -42,7 +42,7 @@ fn estimate_loaded_bytes(entry: &DatabaseEntry) -> u64 {
 
 impl ShardContents {
     /// Also returns the block to search, unless the lease is resolved. That block has the current entry until then,
-    /// because an entry changes only while its database is loaded.
+    /// because an entry changes only while its database is loaded, apart from its usage: see `is_loading`.
     pub fn acquire_lease(&mut self, name: &DatabaseName) -> (DatabaseLease, Option<Block>) {
         let lease = match self.catalog.leases.get(name) {
             Some(lease) => lease.clone(),
@@ -64,6 +64,11 @@ impl ShardContents {
             return None;
         }
         Some(&self.catalog.blocks[find_block(&self.catalog.blocks, name.as_str())?])
+    }
+
+    /// Returns whether a request may still load the database from a block that has been replaced.
+    pub(super) fn is_loading(&self, name: &DatabaseName) -> bool {
+        self.catalog.leases.get(name).is_some_and(|lease| !lease.0.is_resolved.load(Relaxed))
     }
 
     /// Returns the error for a name that `databases` lacks. A caller without a lease must repeat its request, since
@@ -107,7 +112,7 @@ impl ShardContents {
             }
             excess_bytes =
                 excess_bytes.saturating_sub(estimate_loaded_bytes(&catalog.entries[&name]));
-            // It leaves later, as after its usage is stored. One with a more recent use must not leave in its place.
+            // It leaves later, as after its request or its next snapshot. One with a more recent use must not leave in its place.
             if !is_unused {
                 continue;
             }

@@ -77,7 +77,10 @@ impl DatabaseCursor {
             (Some((name, database)), _) if catalog_name.is_none_or(|other| name <= other) => {
                 Some(Some((name.clone(), database.get_view())))
             }
-            (_, Some(_)) => self.entries.pop_front().map(|entry| Some(describe_entry(entry))),
+            (_, Some(_)) => self.entries.pop_front().map(|mut entry| {
+                state.contents.usage.apply_to_metadata(&mut entry.metadata);
+                Some(describe_entry(entry))
+            }),
             (_, None) => Some(None),
         }
     }

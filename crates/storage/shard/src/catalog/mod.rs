@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use flotilla_format::{Catalog, CatalogBlockRef, DatabaseEntry, DatabaseName, Manifest};
+use flotilla_format::{
+    Catalog, CatalogBlockRef, DatabaseEntry, DatabaseMetadata, DatabaseName, Manifest,
+};
 use flotilla_pages::{Layer, PackSet, PageError};
 use flotilla_store::TrafficClass;
 use futures::{Stream, StreamExt, stream};
@@ -104,10 +106,10 @@ impl LoadedCatalog {
         self.entries.get(name)
     }
 
-    /// Returns whether the catalog has the last logged state of `database`, so that no manifest needs to.
+    /// Returns whether the catalog has the last logged state of `database` apart from its usage, so that no manifest needs to.
     pub fn has_state(&self, name: &DatabaseName, database: &Database) -> bool {
         self.entries.get(name).is_some_and(|entry| {
-            entry.metadata == database.metadata
+            entry.metadata == DatabaseMetadata { usage: entry.metadata.usage, ..database.metadata }
                 && entry.transaction_id == database.get_logged_version().transaction_id
         })
     }
@@ -150,8 +152,9 @@ impl ShardContents {
     }
 
     /// `entry` is from a block of the current catalog. It is ignored if it is superseded or loaded.
-    fn load_entry(&mut self, packs: &PackSet, entry: DatabaseEntry) {
+    fn load_entry(&mut self, packs: &PackSet, mut entry: DatabaseEntry) {
         if self.is_unloaded(&entry.name) {
+            self.usage.apply_to_metadata(&mut entry.metadata);
             let database = Database::from_entry(packs, self.account.get_budget(), &entry);
             self.databases.insert(entry.name.clone(), database);
             self.catalog.entries.insert(entry.name.clone(), entry);

@@ -5,27 +5,32 @@ use std::sync::Arc;
 
 use flotilla_format::{
     CatalogBlock, CatalogBlockRef, DatabaseEntry, DatabaseName, Manifest, PackId, StoredFormat,
+    UsageTotals,
 };
 use flotilla_pages::PackWriter;
 use flotilla_store::TrafficClass;
 use futures::{StreamExt, stream};
 
-use super::{Block, DatabaseLease, LoadedCatalog, MAX_CONCURRENT_BLOCK_READS, find_block};
+use super::{Block, DatabaseLease, MAX_CONCURRENT_BLOCK_READS, find_block};
 use crate::Shard;
+use crate::contents::ShardContents;
 
 /// A rewrite reads at most this many blocks, and adds at most this many times as many entries.
 const MAX_REWRITTEN_BLOCKS: usize = 1024;
 const MAX_ENTRIES_PER_BLOCK: usize = 32;
 /// A search ends once it has loaded this many databases.
 const MAX_LOADED_COUNT: usize = 1024;
+/// Usage alone causes a rewrite at one database for each this many bytes of a block: 128, or 6 KB of each manifest.
+const BLOCK_BYTES_PER_USAGE_CHANGE: usize = 64;
 
 /// For each name, its entry in the stored manifest, or `None` if that lists it as deleted.
 pub(crate) type CatalogChanges = BTreeMap<DatabaseName, Option<DatabaseEntry>>;
 
-/// Stored blocks that have `changes`.
+/// Stored blocks that have `changes` and `usage`.
 pub(crate) struct CatalogRewrite {
     blocks: Arc<[Block]>,
     changes: CatalogChanges,
+    usage: UsageTotals,
 }
 
 impl CatalogRewrite {
@@ -40,10 +45,22 @@ impl CatalogRewrite {
         for entry in manifest.databases.extract_if(.., is_moved) {
             catalog.add_live_bytes(&entry);
         }
+        self.usage
+            .iterate_totals()
+            .for_each(|(_, id, totals)| manifest.usage.remove_stored(id, totals));
     }
 
     /// Call it once that manifest is stored, and before `LoadedCatalog::remove_superseded_entries`.
-    pub fn apply_to_catalog(&self, catalog: &mut LoadedCatalog) {
+    pub fn apply_to_contents(&self, contents: &mut ShardContents) {
+        for (name, id, totals) in self.usage.iterate_totals() {
+            if let Some(entry) = contents.catalog.entries.get_mut(name) {
+                self.usage.apply_to_metadata(&mut entry.metadata);
+            }
+            if !contents.is_loading(name) {
+                contents.usage.remove_stored(id, totals);
+            }
+        }
+        let catalog = &mut contents.catalog;
         catalog.blocks = self.blocks.clone();
         catalog.deleted.retain(|name| !self.has_removed(name));
         let entries = self.changes.values().flatten();
@@ -55,7 +72,22 @@ impl CatalogRewrite {
     }
 }
 
+/// Returns the totals that belong in a catalog block.
+fn select_catalog_usage(manifest: &Manifest) -> UsageTotals {
+    let mut usage = manifest.usage.clone();
+    usage.0.retain(|_, (name, _)| !manifest.supersedes_entry(name));
+    usage
+}
+
 impl Shard {
+    /// Returns whether the stored manifest has so many totals that they are worth a rewrite of their blocks.
+    pub(crate) fn is_usage_rewrite_due(&self) -> bool {
+        let min_count =
+            (self.context.config.catalog_block_bytes / BLOCK_BYTES_PER_USAGE_CHANGE).max(1);
+        let manifest = self.get_manifest();
+        manifest.usage.0.len() >= min_count && select_catalog_usage(&manifest).0.len() >= min_count
+    }
+
     async fn get_blocks(self: &Arc<Self>) -> Arc<[Block]> {
         self.run_in_foreground(|shard| shard.state.lock().contents.catalog.blocks.clone()).await
     }
@@ -70,8 +102,8 @@ impl Shard {
             .ok()
     }
 
-    /// Writes the blocks that the first of `changes` concern, and those in `sparse_packs`. The changes of an
-    /// unreadable block are left out. Returns `None` if no block or change is left.
+    /// Writes the blocks that the first of `changes` concern, those in `sparse_packs`, and those whose usage is
+    /// due. The changes of an unreadable block are left out. Returns `None` if no block or change is left.
     pub(crate) async fn rewrite_catalog(
         self: &Arc<Self>,
         changes: CatalogChanges,
@@ -91,6 +123,14 @@ impl Shard {
                 changes_by_block.entry(index).or_default();
             }
         }
+        let mut usage_by_block = BTreeMap::<usize, UsageTotals>::new();
+        for (name, id, totals) in select_catalog_usage(&self.get_manifest()).iterate_totals() {
+            let index = find_block(old_blocks, name.as_str()).unwrap_or(0);
+            usage_by_block.entry(index).or_default().raise_totals(name, id, totals);
+        }
+        if self.is_usage_rewrite_due() {
+            usage_by_block.keys().for_each(|index| _ = changes_by_block.entry(*index).or_default());
+        }
         let read_block = |(index, changes): (usize, CatalogChanges)| async move {
             match old_blocks.get(index) {
                 Some(block) => Some((index, self.read_for_compaction(block).await?, changes)),
@@ -103,8 +143,10 @@ impl Shard {
         reads.peek()?;
 
         let (mut blocks, mut applied, mut next_index) = (Vec::new(), CatalogChanges::new(), 0);
-        let mut entries = Vec::new();
-        while let Some((index, old_entries, mut changes)) = reads.next() {
+        let (mut entries, mut usage) = (Vec::new(), UsageTotals::default());
+        while let Some((index, mut old_entries, mut changes)) = reads.next() {
+            usage.0.extend(usage_by_block.remove(&index).unwrap_or_default().0);
+            old_entries.iter_mut().for_each(|entry| usage.apply_to_metadata(&mut entry.metadata));
             blocks.extend_from_slice(&old_blocks[next_index..index]);
             next_index = old_blocks.len().min(index + 1);
             entries.extend(old_entries.into_iter().filter(|old| !changes.contains_key(&old.name)));
@@ -124,7 +166,7 @@ impl Shard {
         }
         blocks.extend_from_slice(&old_blocks[next_index..]);
         metrics::counter!("flotilla_catalog_changes_total").increment(applied.len() as u64);
-        Some(CatalogRewrite { blocks: blocks.into(), changes: applied })
+        Some(CatalogRewrite { blocks: blocks.into(), changes: applied, usage })
     }
 
     /// Loads some of the databases with a layer in `sparse_packs`, so that their layers can be moved. It searches

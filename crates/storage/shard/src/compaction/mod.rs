@@ -90,8 +90,10 @@ impl Shard {
     /// Updates the shard's debt, and starts to pay it. Call it after each snapshot, and as often on an idle shard.
     pub(crate) async fn start_compaction(self: &Arc<Self>) {
         let (plan, changes) = self.plan_compaction(&BTreeSet::new(), &BTreeSet::new()).await;
-        let has_work =
-            !plan.merges.is_empty() || !plan.sparse_packs.is_empty() || !changes.is_empty();
+        let has_work = !plan.merges.is_empty()
+            || !plan.sparse_packs.is_empty()
+            || !changes.is_empty()
+            || self.is_usage_rewrite_due();
         let mut state = self.compaction.state.lock();
         // Writes that wait cause no further snapshot, which would publish deferred results.
         if (has_work || !state.failed_regions.is_empty())
@@ -205,7 +207,9 @@ impl Shard {
             let catalog = &self.get_manifest().catalog;
             let has_sparse_block =
                 catalog.blocks.iter().any(|block| sparse_packs.contains(&block.pack));
-            if can_rewrite_catalog && (has_sparse_block || !changes.is_empty()) {
+            if can_rewrite_catalog
+                && (has_sparse_block || !changes.is_empty() || self.is_usage_rewrite_due())
+            {
                 can_rewrite_catalog = self.write_catalog_batch(changes, &sparse_packs).await;
                 self.publish_compaction().await;
                 continue;

@@ -60,7 +60,7 @@ impl CompactionResults {
             previous_versions.push(database.rebase(stored));
         }
         if let Some(rewrite) = &self.catalog {
-            rewrite.apply_to_catalog(&mut shard.state.lock().contents.catalog);
+            rewrite.apply_to_contents(&mut shard.state.lock().contents);
         }
         previous_versions
     }
