@@ -1,6 +1,11 @@
 //! The requests with which a client's replica gets its pages, and their results.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use flotilla_budget::{BufferPool, get_memory_plan};
+use flotilla_format::REGION_BYTES;
+use flotilla_runtime::{MemoryPressure, get_memory_pressure};
 pub use flotilla_shard::{FramePosition, ReplicaPosition, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +16,26 @@ pub const REPLICA_PAGE_SIZE: u32 = 4096;
 /// A page entry is a big-endian page number and that page. A database without pages has one entry, of zeros.
 pub const PAGE_ENTRY_BYTES: usize = size_of::<u32>() + REPLICA_PAGE_SIZE as usize;
 
+/// For the default memory.
+const MAX_REGION_BUFFER_BYTES: usize = 128 << 20;
+
+/// The shared memory for whole regions of large pulls. A pull that gets none continues in steps of 1 MiB, so none waits.
+pub struct RegionBuffers(Arc<BufferPool<()>>);
+
+impl Default for RegionBuffers {
+    fn default() -> Self {
+        Self(BufferPool::new(0))
+    }
+}
+
+impl RegionBuffers {
+    pub fn try_reserve(&self, region_count: usize) -> Option<impl Send + use<>> {
+        let max_bytes = get_memory_plan().scale_limit(MAX_REGION_BUFFER_BYTES);
+        let limit = (get_memory_pressure() == MemoryPressure::Normal).then_some(max_bytes);
+        self.0.try_reserve(&(), region_count * REGION_BYTES as usize, |_| limit)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum PullOperation {
     /// Replies with the `Generation` of a later export.
@@ -19,8 +44,9 @@ pub enum PullOperation {
     Begin { position: ReplicaPosition, max_wait_ms: u32 },
     /// Follows `NeedsTransfer`, and does not count as another request.
     BeginTransfer(ReplicaPosition),
-    /// Replies with a `Body` of the next entries, which are at most `REGION_BYTES` of pages.
-    ReadEntries { transfer: TransferId, start_index: u32 },
+    /// Replies with a `Body` of the next entries, which are at most 1 MiB of pages, or `REGION_BYTES` if the
+    /// sender `has_region_buffer`.
+    ReadEntries { transfer: TransferId, start_index: u32, has_region_buffer: bool },
 }
 
 impl From<PullOperation> for Operation {

@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::ensure;
+use flotilla_format::REGION_BYTES;
 use flotilla_testkit::{
-    CacheState, Client, Cluster, PullRequest, Replica, Response, SyncProtocol, wait_until,
+    ADMIN_TOKEN, CacheState, Client, Cluster, PullRequest, Replica, Response, SyncProtocol,
+    wait_until,
 };
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use futures::future::{join, join_all};
@@ -15,6 +17,8 @@ use prost::Message;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::{check_error, configure_cluster, configure_database, create_token, start_cluster};
 
@@ -295,6 +299,37 @@ async fn full_generation_is_followed_by_another_once_it_has_lasted_a_snapshot_pe
         }
         assert_eq!(generations.len(), expected_count);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_pulls_are_charged_and_a_pull_without_a_buffer_still_ends() {
+    let (cluster, client) =
+        start_cluster(configure_cluster(1).with_node_flag("--memory", "2GB")).await;
+    insert_pages(&client, 6000).await;
+    wait_for_snapshot(&cluster).await;
+    let request = format!(
+        "GET /db/app/export/1 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n\r\n"
+    );
+    let mut connections = Vec::new();
+    for _ in 0..12 {
+        let mut connection = TcpStream::connect(cluster.get_node(0).client_address).await.unwrap();
+        connection.write_all(request.as_bytes()).await.unwrap();
+        connection.read_exact(&mut [0; 1]).await.unwrap();
+        connections.push(connection);
+    }
+    // At this `--memory`, the limit is five regions.
+    let wait_for_charge = async |expected_bytes: u32| {
+        let check_charge = || async {
+            let byte_count = cluster.sum_metric("flotilla_shared_memory_bytes").await?;
+            ensure!(byte_count == f64::from(expected_bytes), "{byte_count} bytes are charged");
+            Ok(())
+        };
+        wait_until("the pulls have their charge", check_charge).await.unwrap();
+    };
+    wait_for_charge(5 * REGION_BYTES).await;
+    pull_both(&mut create_replicas(), &client).await;
+    drop(connections);
+    wait_for_charge(0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

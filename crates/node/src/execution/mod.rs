@@ -45,7 +45,8 @@ use crate::errors::Failure;
 use crate::protocol::Attempt;
 use crate::recent_failures::RecentFailures;
 use crate::{
-    Credential, ErrorCode, NodeConfig, NodeError, Operation, Reply, Request, RestrictionChanges,
+    Credential, ErrorCode, NodeConfig, NodeError, Operation, RegionBuffers, Reply, Request,
+    RestrictionChanges,
 };
 
 pub(crate) struct Executor {
@@ -58,6 +59,7 @@ pub(crate) struct Executor {
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
     small_pull_permits: Semaphore,
+    pull_buffers: RegionBuffers,
     rate_limiter: RateLimiter,
     pub recent_failures: RecentFailures,
     /// Locked during each creation and deletion.
@@ -134,6 +136,7 @@ impl Executor {
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             small_pull_permits: Semaphore::new(pulls::MAX_CONCURRENT_SMALL_PULLS),
+            pull_buffers: RegionBuffers::default(),
             rate_limiter: RateLimiter::default(),
             recent_failures: RecentFailures::new(),
             recent_deletions: Mutex::new(RecentDeletions::new(config.max_issuer_skew)),

@@ -19,7 +19,7 @@ use crate::{
     REPLICA_PAGE_SIZE, ReplicaPosition, Reply, TransferId,
 };
 
-/// The pulls without a transfer that an owner reads at once, and the pages of each.
+/// The reads without a region's buffer that an owner runs at once, and the pages of each.
 pub(super) const MAX_CONCURRENT_SMALL_PULLS: usize = 32;
 const MAX_SMALL_PULL_PAGES: u32 = 256;
 const MAX_CONCURRENT_PAGE_READS: usize = 16;
@@ -82,8 +82,11 @@ impl Execution {
             PullOperation::BeginTransfer(position) => {
                 self.begin_pull(id, position, u32::MAX, Duration::ZERO).await?
             }
-            PullOperation::ReadEntries { transfer, start_index } => {
-                return self.continue_pull(transfer, start_index).await.map(Reply::Body);
+            PullOperation::ReadEntries { transfer, start_index, has_region_buffer } => {
+                return self
+                    .continue_pull(transfer, start_index, has_region_buffer)
+                    .await
+                    .map(Reply::Body);
             }
         };
         Ok(Reply::Pull(reply))
@@ -135,7 +138,6 @@ impl Execution {
                 self.add_transfer(Content::Pull(pin, Arc::new(pages)))?,
             ));
         }
-        let _permit = self.wait_unless_abandoned(executor.small_pull_permits.acquire()).await?;
         Ok(PullReply::Entries(
             summary,
             self.read_entries(&pin, pages.iterate_from(0).collect()).await?,
@@ -146,14 +148,19 @@ impl Execution {
         &mut self,
         transfer: TransferId,
         start_index: u32,
+        has_region_buffer: bool,
     ) -> Result<Bytes, Failure> {
         let (pin, pages): (_, Arc<PageList>) =
             self.access_transfer(transfer, |content| match content {
                 Content::Pull(pin, pages) => Some((pin.clone(), pages.clone())),
                 _ => None,
             })?;
+        // For the region, and for its copy in the entries.
+        let buffers =
+            has_region_buffer.then(|| self.executor.pull_buffers.try_reserve(2)).flatten();
+        let max_count = if buffers.is_some() { REGION_PAGE_COUNT } else { MAX_SMALL_PULL_PAGES };
         let mut page_numbers =
-            Vec::from_iter(pages.iterate_from(start_index).take(REGION_PAGE_COUNT as usize));
+            Vec::from_iter(pages.iterate_from(start_index).take(max_count as usize));
         // A region that has many of the pages is read once, as a whole.
         if let Some(region) =
             page_numbers.get(MAX_SMALL_PULL_PAGES as usize).copied().map(get_region)
@@ -170,6 +177,11 @@ impl Execution {
         pin: &VersionPin,
         page_numbers: Vec<u32>,
     ) -> Result<Bytes, Failure> {
+        let executor = self.executor.clone();
+        let _permit = match page_numbers.len() <= MAX_SMALL_PULL_PAGES as usize {
+            true => Some(self.wait_unless_abandoned(executor.small_pull_permits.acquire()).await?),
+            false => None,
+        };
         let version = pin.get_version().ok_or_else(report_lost_transfer)?;
         let read = encode_entries(self.executor.context.page_store.clone(), version, page_numbers);
         match self.executor.runtime.run_on(Pool::Background, read).await {

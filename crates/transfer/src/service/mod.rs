@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use flotilla_node::{Node, NodeError, Reply, Request};
+use flotilla_node::{Node, NodeError, RegionBuffers, Reply, Request};
 use flotilla_runtime::Runtime;
 use flotilla_sqlite::MemoryBudget;
 
@@ -74,6 +74,7 @@ pub struct Transfers {
     config: Arc<TransferConfig>,
     admission: Admission,
     heap_budget: Arc<MemoryBudget>,
+    pull_buffers: Arc<RegionBuffers>,
 }
 
 impl Transfers {
@@ -82,6 +83,7 @@ impl Transfers {
             runtime,
             admission: Admission::new(&config),
             heap_budget: create_heap_budget(config.max_running_count),
+            pull_buffers: Arc::default(),
             config: Arc::new(config),
         }
     }

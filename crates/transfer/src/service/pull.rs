@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
 use flotilla_node::{
-    Credential, ErrorCode, NodeError, PAGE_ENTRY_BYTES, PullOperation, PullReply, ReplicaPosition,
-    Reply,
+    Credential, ErrorCode, NodeError, PAGE_ENTRY_BYTES, PullOperation, PullReply, RegionBuffers,
+    ReplicaPosition, Reply,
 };
 use futures::stream::BoxStream;
 
@@ -41,9 +41,12 @@ impl Transfers {
             match OwnerTransfer::begin_optional_transfer(&guard.job, &database, operation).await {
                 Ok((transfer, Reply::Pull(reply))) => {
                     let entries = match (transfer, &reply) {
-                        (Some(transfer), PullReply::Transfer(summary, _)) => {
-                            Some(stream_entries(guard, transfer, summary.entry_count))
-                        }
+                        (Some(transfer), PullReply::Transfer(summary, _)) => Some(stream_entries(
+                            guard,
+                            transfer,
+                            summary.entry_count,
+                            self.pull_buffers.clone(),
+                        )),
                         _ => None,
                     };
                     return Ok((reply, entries));
@@ -62,12 +65,23 @@ impl Transfers {
     }
 }
 
-fn stream_entries(guard: JobGuard, transfer: OwnerTransfer, entry_count: u32) -> EntryStream {
+fn stream_entries(
+    guard: JobGuard,
+    transfer: OwnerTransfer,
+    entry_count: u32,
+    buffers: Arc<RegionBuffers>,
+) -> EntryStream {
     let job = guard.job.clone();
     spawn_producer(guard, move |sender| async move {
         let mut start_index = 0;
         while start_index < entry_count {
-            let operation = PullOperation::ReadEntries { transfer: transfer.id, start_index };
+            let buffer = buffers.try_reserve(1);
+            let has_region_buffer = buffer.is_some();
+            let operation = PullOperation::ReadEntries {
+                transfer: transfer.id,
+                start_index,
+                has_region_buffer,
+            };
             let reply =
                 job.send_repeatable_request(&transfer.database, operation.into(), Bytes::new());
             let entries = match reply.await? {
