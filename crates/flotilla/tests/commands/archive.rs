@@ -279,10 +279,26 @@ async fn node_fills_an_emptied_archive_again() {
     let source = Harness::new(Cluster::start(config).await.unwrap());
     create_items(&source, "shop", 50).await;
     archive.wait_until_complete().await;
+    let hold = Fault::new(FaultEffect::Hold).with_kind(RequestKind::Put);
+    let hold = hold.with_key_prefix(format!("{STORE_PREFIX}/archive/bases/"));
+    let store = archive.harness.cluster.get_store();
+    let fault_id = store.add_fault(hold).await.unwrap();
     for key in archive.list_keys("").await {
         archive.delete_object(&key).await;
     }
     source.cluster.get_node(0).wait_for_log("the archive was emptied").await.unwrap();
+    let wait_for_warning = async |expected_value: f64| {
+        let check_warning = async || {
+            let value =
+                source.cluster.sum_metric(r#"flotilla_warning{cause="archive_behind"}"#).await?;
+            ensure!(value == expected_value, "the warning has the value {value}");
+            Ok(())
+        };
+        wait_until("the warning changes", check_warning).await.unwrap();
+    };
+    wait_for_warning(1.0).await;
+    store.remove_fault(fault_id).await.unwrap();
+    wait_for_warning(0.0).await;
     let export = async || {
         let outcome =
             archive.harness.run_command("export shop shop.db --force --store STORE").await;
@@ -345,7 +361,8 @@ async fn history_of_a_recovered_cluster_keeps_its_start_through_a_kill() {
 }
 
 /// Forks `shop` and deletes it, while the fork's pack cannot be archived. With `awaits_base`, a base passes the deletion.
-async fn check_fork_with_deleted_parent(awaits_base: bool) {
+/// Returns the row count of the recovered `shop`, which had three rows at the fork and two at its deletion.
+async fn recover_deleted_parent_of_fork(awaits_base: bool) -> i64 {
     let archive = Archive::start().await;
     let snapshot_period = if awaits_base { "500ms" } else { "1h" };
     let config = archive.configure_cluster(1).with_node_flag("--snapshot-period", snapshot_period);
@@ -383,20 +400,32 @@ async fn check_fork_with_deleted_parent(awaits_base: bool) {
     let (target, _) = archive.recover_cluster("").await;
     let client = target.cluster.get_client(0);
     let token_client = client.with_token(Some(token.trim()));
-    assert_eq!(token_client.query_integer("shop", COUNT_ITEMS).await.unwrap(), 2);
     for (name, status) in [("renamed", 404), ("obsolete", 404), (&later_name, 200)] {
         assert_eq!(get_query_status(&client, name).await, status, "{name}");
     }
+    token_client.query_integer("shop", COUNT_ITEMS).await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn recovery_keeps_the_deleted_parent_of_a_missing_fork() {
-    check_fork_with_deleted_parent(false).await;
+    assert_eq!(recover_deleted_parent_of_fork(false).await, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn recovery_keeps_the_deleted_parent_of_a_missing_fork_after_a_base() {
-    check_fork_with_deleted_parent(true).await;
+    assert_eq!(recover_deleted_parent_of_fork(true).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(
+    expected = "known issue: a recovery has the parent's DELETE, but not the fork before it"
+)]
+async fn recovery_without_a_fork_has_the_rows_of_its_parent() {
+    let row_count = recover_deleted_parent_of_fork(false).await;
+    assert!(
+        row_count == 3,
+        "known issue: a recovery has the parent's DELETE, but not the fork before it"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

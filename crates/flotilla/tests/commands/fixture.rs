@@ -54,6 +54,18 @@ pub fn connect_bucket(harness: &Harness) -> StoreBackends {
     create_s3_backends(&format!("s3://{}/{STORE_PREFIX}", endpoint.bucket), &settings).unwrap()
 }
 
+pub async fn read_objects(harness: &Harness) -> BTreeMap<String, Bytes> {
+    let (backend, prefix) = (connect_bucket(harness).background, format!("{STORE_PREFIX}/"));
+    let mut objects = BTreeMap::new();
+    for full_key in
+        harness.cluster.get_store().list_keys(&harness.get_bucket(), &prefix).await.unwrap()
+    {
+        let key = full_key[prefix.len()..].to_owned();
+        objects.insert(key.clone(), backend.get(&key, None).await.unwrap().bytes);
+    }
+    objects
+}
+
 pub async fn write_objects(
     harness: &Harness,
     objects: impl IntoIterator<Item = (&String, &Bytes)>,
@@ -175,7 +187,7 @@ async fn write_fixture() {
     assert!(!path.exists(), "{} exists; delete it only if it was never released", path.display());
     let config = ClusterConfig::new_small(BINARY, 1).with_node_flag("--shard-count", "4");
     let harness = Harness::new(Cluster::start(config).await.unwrap());
-    let (cluster, backend) = (&harness.cluster, connect_bucket(&harness).background);
+    let cluster = &harness.cluster;
 
     harness.create_file("imported.db", &format!("PRAGMA page_size = 512; {SCHEMA_SQL}"));
     for command in ["db create created", "db create deleted", "db import imported imported.db"] {
@@ -200,12 +212,7 @@ async fn write_fixture() {
     insert_rows(&harness, 1, LAST_ROW_IDS[1] + 1..=LAST_ROW_IDS[2]).await;
     cluster.kill_all_nodes();
 
-    let mut objects = BTreeMap::new();
-    let prefix = format!("{STORE_PREFIX}/");
-    for full_key in cluster.get_store().list_keys(&harness.get_bucket(), &prefix).await.unwrap() {
-        let key = full_key[prefix.len()..].to_owned();
-        objects.insert(key.clone(), backend.get(&key, None).await.unwrap().bytes);
-    }
+    let objects = read_objects(&harness).await;
     for prefix in ["blobs/", "layers/", "log/", "segments/"] {
         assert!(objects.keys().any(|key| key.starts_with(prefix)), "no object is under {prefix}");
     }

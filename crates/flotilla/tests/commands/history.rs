@@ -163,6 +163,26 @@ async fn restore_takes_a_file_a_dump_or_another_database() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a stream cannot follow the new text encoding")]
+async fn stream_with_a_temporary_table_follows_a_restore_of_another_encoding() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    client.create_database("shop").await.unwrap();
+    let send_sql = async |baton: &Value, sql: &str| {
+        let body = json!({"baton": baton, "requests": [build_execute_request(sql)]});
+        client.send_pipeline("shop", &body).await.unwrap().parse_json().unwrap()
+    };
+    let first = send_sql(&Value::Null, "CREATE TEMP TABLE scratch AS SELECT 'a'").await;
+    harness.create_file("utf16.db", "PRAGMA encoding = 'UTF-16le'; CREATE TABLE t (a)");
+    harness.run_command("db restore shop --file utf16.db").await.expect_success();
+    let second = send_sql(&first["baton"], "SELECT * FROM t, scratch").await;
+    assert!(
+        second["results"][0]["type"] == "ok",
+        "known issue: a stream cannot follow the new text encoding: {second}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn time_outside_the_history_is_refused_with_its_range() {
     let harness = Harness::start(1).await;
     let client = harness.cluster.get_client(0);

@@ -1,8 +1,11 @@
-//! Replicas that have commits which a repair or a recovery has given up.
+//! Replicas that have commits which a repair, a recovery or an older copy of the bucket has given up.
 
-use flotilla_testkit::{CacheState, Client, Cluster, Replica, SyncProtocol};
+use flotilla_testkit::{CacheState, Client, Cluster, ClusterConfig, Replica, SyncProtocol};
+use futures::future::join_all;
 
 use crate::damage_fixture::{Fixture, VICTIM, flip_last_byte};
+use crate::fixture::{read_objects, write_objects};
+use crate::harness::{BINARY, Harness};
 
 pub async fn create_replicas(client: &Client, database: &str) -> [Replica; 2] {
     let mut replicas = [SyncProtocol::Turso, SyncProtocol::Libsql]
@@ -52,4 +55,43 @@ async fn repair_invalidates_the_positions_of_replicas() {
     fixture.repair().await;
     fixture.expect_row_counts(&[(VICTIM, 0)]).await;
     check_replicas_after_rollback(cluster, name, replicas).await;
+}
+
+/// Each generation after the copy is one of 16, so among this many databases some repeat a lost one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: libSQL replicas keep the pages of a lost history")]
+async fn replica_gets_every_page_or_an_error_from_an_older_copy_of_the_bucket() {
+    let names = Vec::from_iter((0..256).map(|index| format!("app{index}")));
+    let original = Harness::start(1).await;
+    let (node, client) = (original.cluster.get_node(0), original.cluster.get_client(0));
+    let write_and_pull = async |client: &Client, name: &str, table: &str| {
+        client.execute_sql(name, &[&format!("CREATE TABLE {table} (value)")]).await.unwrap();
+        create_replicas(client, name).await
+    };
+    join_all(names.iter().map(async |name| {
+        client.create_database(name).await.unwrap();
+        write_and_pull(&client, name, "copied").await
+    }))
+    .await;
+    assert!(node.terminate().await.unwrap().success());
+    let objects = read_objects(&original).await;
+    node.start(CacheState::Deleted).await.unwrap();
+    node.wait_until_healthy().await.unwrap();
+    let replicas = join_all(names.iter().map(|name| write_and_pull(&client, name, "lost"))).await;
+
+    let copy =
+        Harness::new(Cluster::start_store(ClusterConfig::new_small(BINARY, 0)).await.unwrap());
+    write_objects(&copy, &objects).await;
+    let node = copy.cluster.add_node().await.unwrap();
+    node.wait_until_healthy().await.unwrap();
+    join_all(names.iter().map(|name| write_and_pull(&node.client, name, "kept"))).await;
+    let mut wrong_count = 0;
+    for [mut turso, mut libsql] in replicas {
+        turso.pull(&node.client).await.unwrap();
+        turso.compare_with_export(&node.client).await.unwrap();
+        let is_accepted = libsql.pull(&node.client).await.is_ok();
+        wrong_count +=
+            u32::from(is_accepted && libsql.compare_with_export(&node.client).await.is_err());
+    }
+    assert!(wrong_count == 0, "known issue: libSQL replicas keep the pages of a lost history");
 }

@@ -74,6 +74,10 @@ pub enum Scenario {
     BaseAheadOfChunks,
     /// A recovery to a time before a gap, at which the shard was idle.
     GapAfterIdleTime,
+    /// Recoveries to the times around moves and takeovers.
+    ArchiveThroughNewOwners,
+    /// A recovery to a time before an outage of the archive, during which the owner was killed. It fails.
+    TakeoverDuringArchiveOutage,
     /// All objects of the archive are deleted beside running nodes.
     EmptiedArchive,
     /// One log bucket has the only copy of a batch, and is destroyed.
@@ -513,6 +517,12 @@ impl Scenario {
             Self::LateProgressReport => history::archive_rules::run_late_progress_report().await,
             Self::BaseAheadOfChunks => history::archive_rules::run_base_ahead_of_chunks().await,
             Self::GapAfterIdleTime => history::archive_rules::run_gap_after_idle_time().await,
+            Self::ArchiveThroughNewOwners => {
+                history::archive_rules::run_archive_through_new_owners().await
+            }
+            Self::TakeoverDuringArchiveOutage => {
+                history::archive_rules::run_takeover_during_archive_outage().await
+            }
             Self::EmptiedArchive => history::archive_rules::run_emptied_archive().await,
             Self::SingleBatchCopy => {
                 zone_rules::run_single_copy(OperationKind::Write, "log/").await

@@ -63,6 +63,17 @@ fn gap_after_an_idle_time_is_none_for_that_time() {
 }
 
 #[test]
+fn moves_and_takeovers_leave_no_gap_in_the_archive() {
+    assert_seeds_pass(Scenario::ArchiveThroughNewOwners, 12);
+}
+
+#[test]
+#[should_panic(expected = "has a gap")]
+fn takeover_during_an_archive_outage_is_no_gap_at_an_earlier_time() {
+    assert_seeds_pass(Scenario::TakeoverDuringArchiveOutage, 2);
+}
+
+#[test]
 fn emptied_archive_is_filled_again() {
     assert_seeds_pass(Scenario::EmptiedArchive, 12);
 }

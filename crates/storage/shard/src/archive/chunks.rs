@@ -1,7 +1,9 @@
 //! Writes a shard's records to the archive.
 
 use flotilla_format::archive::{ArchiveChunk, ChunkEnd, ChunkKey};
-use flotilla_format::{Change, LayerRef, LogEntry, Manifest, Record, Sequence, StoredFormat};
+use flotilla_format::{
+    Change, LayerRef, LogEntry, Manifest, Record, Sequence, ShardHistory, StoredFormat,
+};
 use flotilla_log::{get_max_record_bytes, read_record_bytes};
 use flotilla_pages::PageError;
 use flotilla_store::ObjectError;
@@ -13,6 +15,9 @@ use crate::{HistoryError, Shard};
 
 /// A chunk takes no further record once it has this size.
 const CHUNK_BYTES: u64 = 4 << 20;
+
+/// A new owner reads the records of at most this many snapshots from the history. More would delay the new records.
+const MAX_COMPLETED_STEPS: usize = 4;
 
 /// Returns the layers that a change names.
 pub(super) fn get_named_layers(change: &Change) -> &[LayerRef] {
@@ -30,51 +35,80 @@ pub(super) fn get_named_layers(change: &Change) -> &[LayerRef] {
 }
 
 impl Archiver {
-    /// Returns the record after which this owner continues. If the previous one wrote its last snapshot before the chunk
-    /// with those records, it completes the chunks from the history first.
-    pub(super) async fn find_archived_end(&self, shard: &Shard, manifest: &Manifest) -> Sequence {
-        let checkpoint = manifest.checkpoint;
-        let chunks =
-            list_chunks(&self.store, shard.id, checkpoint.get_previous().unwrap_or_default()).await;
-        if !chunks.iter().any(|chunk| chunk.previous < checkpoint)
-            && let Err(error) = self.complete_last_step(shard, manifest).await
-        {
-            tracing::info!(shard = %shard.id, %error, "the archive's history has a gap up to the next base");
-        }
-        ChunkKey::find_contiguous_end(&chunks, checkpoint)
-    }
-
-    async fn complete_last_step(
+    /// Returns the record after which this owner continues. If an earlier one wrote a snapshot before the chunk with its
+    /// records, it completes the chunks from the history first.
+    pub(super) async fn find_archived_end(
         &self,
         shard: &Shard,
-        Manifest { history, .. }: &Manifest,
-    ) -> Result<(), HistoryError> {
-        let Some(last) =
-            history.steps.get_references().last().filter(|_| history.has_unexpired_step())
-        else {
-            return Ok(());
-        };
-        let step =
-            create_step_search(&self.context.checkpoint_store, shard.id).read_object(*last).await?;
-        let chunks = list_chunks(&self.store, shard.id, step.checkpoint).await;
-        let mut sequence = ChunkKey::find_contiguous_end(&chunks, step.checkpoint);
-        for &(incarnation, last_sequence) in &step.logs {
-            if sequence < last_sequence {
-                let entries =
-                    shard.read_log_range(incarnation, sequence, last_sequence, &step.lost).await?;
-                // The base has the packs that are still in use.
-                let archive = ShardArchive::default();
-                self.write_entries(
-                    shard,
-                    &archive,
-                    entries.into_values().collect(),
-                    &mut sequence,
-                    last_sequence,
-                )
-                .await?;
+        archive: &ShardArchive,
+        manifest: &Manifest,
+    ) -> Sequence {
+        let (chunks, has_checkpoint) = self.list_chunks_from(shard, manifest.checkpoint).await;
+        if !has_checkpoint && !self.complete_chunks(shard, archive, manifest).await {
+            tracing::info!(shard = %shard.id, "the archive's history has a gap up to the next base");
+        }
+        ChunkKey::find_contiguous_end(&chunks, manifest.checkpoint)
+    }
+
+    /// Also returns whether one of them has the record `sequence`, or none is needed.
+    async fn list_chunks_from(&self, shard: &Shard, sequence: Sequence) -> (Vec<ChunkKey>, bool) {
+        let previous = sequence.get_previous();
+        let chunks = list_chunks(&self.store, shard.id, previous.unwrap_or_default()).await;
+        let has_record = previous.is_none() || chunks.iter().any(|chunk| chunk.previous < sequence);
+        (chunks, has_record)
+    }
+
+    /// Writes the chunks up to the checkpoint of `manifest`. Returns whether they continue the earlier ones.
+    async fn complete_chunks(
+        &self,
+        shard: &Shard,
+        archive: &ShardArchive,
+        manifest: &Manifest,
+    ) -> bool {
+        let result = self.write_recent_steps(shard, archive, &manifest.history).await;
+        result
+            .inspect_err(
+                |error| tracing::warn!(shard = %shard.id, %error, "cannot archive the history"),
+            )
+            .unwrap_or(false)
+    }
+
+    async fn write_recent_steps(
+        &self,
+        shard: &Shard,
+        archive: &ShardArchive,
+        history: &ShardHistory,
+    ) -> Result<bool, HistoryError> {
+        let search = create_step_search(&self.context.checkpoint_store, shard.id);
+        let (mut steps, mut is_continuation) = (Vec::new(), false);
+        let mut previous = history.steps.get_references().last().copied();
+        while !is_continuation
+            && steps.len() < MAX_COMPLETED_STEPS
+            && let Some(reference) =
+                previous.filter(|step| step.end_time_ms > history.start_time_ms)
+        {
+            let step = search.read_object(reference).await?;
+            let chunks;
+            (chunks, is_continuation) = self.list_chunks_from(shard, step.checkpoint).await;
+            previous = step.previous.get_references().last().copied();
+            steps.push((ChunkKey::find_contiguous_end(&chunks, step.checkpoint), step));
+        }
+        if !is_continuation {
+            // Its base may be in the archive.
+            steps.truncate(1);
+        }
+        for (mut sequence, step) in steps.into_iter().rev() {
+            for &(incarnation, last_sequence) in &step.logs {
+                if sequence < last_sequence {
+                    let entries =
+                        shard.read_log_range(incarnation, sequence, last_sequence, &step.lost);
+                    let entries = entries.await?.into_values().collect();
+                    self.write_entries(shard, archive, entries, &mut sequence, last_sequence)
+                        .await?;
+                }
             }
         }
-        Ok(())
+        Ok(is_continuation)
     }
 
     /// The archive has the records up to `sequence`. It gives `signal` after each round.
@@ -187,8 +221,8 @@ impl Archiver {
         Ok(())
     }
 
-    /// Reads the records of earlier owners, and those that a full buffer has dropped. It skips those that are in a
-    /// snapshot, since the next base has their result.
+    /// Reads the records of earlier owners, and those that a full buffer has dropped. After this owner's first
+    /// round, it skips those that are in a snapshot: the archive is behind, and the next base has their result.
     async fn read_unbuffered_entries(
         &self,
         shard: &Shard,
@@ -197,6 +231,13 @@ impl Archiver {
         last_sequence: Sequence,
     ) -> Result<Vec<LogEntry>, ObjectError> {
         let manifest = shard.get_manifest();
+        let is_first_round = archive.chunk_progress.lock().end == ChunkEnd::default();
+        if *sequence < manifest.checkpoint
+            && is_first_round
+            && self.complete_chunks(shard, archive, &manifest).await
+        {
+            *sequence = manifest.checkpoint;
+        }
         if *sequence < manifest.checkpoint {
             tracing::info!(shard = %shard.id, "the archive's history has a gap up to the next base");
             metrics::counter!("flotilla_archive_gaps_total").increment(1);

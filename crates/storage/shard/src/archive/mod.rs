@@ -208,7 +208,7 @@ impl Archiver {
             (BaseKey::format_prefix(shard.id), start.format_key(shard.id));
         let (later_bases, sequence) = join(
             self.store.list_after(&base_prefix, &start_key),
-            self.find_archived_end(shard, &manifest),
+            self.find_archived_end(shard, archive, &manifest),
         )
         .await;
         drop(permit);

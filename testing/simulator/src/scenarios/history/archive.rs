@@ -1,17 +1,22 @@
 //! Recoveries of a whole cluster from its archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::get_database_name;
+use flotilla_format::archive::TIMELINE_KEY;
+use flotilla_format::keys::CLUSTER_KEY;
 use flotilla_format::{DatabaseName, DatabaseSettings, ShardId};
 use flotilla_node::{Operation, Timestamp};
+use flotilla_pages::PageError;
 use flotilla_shard::archive::{Recovery, RecoveryError, RecoveryReport};
 use flotilla_shard::inspect::BucketReader;
-use flotilla_store::Store;
+use flotilla_store::{ObjectError, Store};
 use futures::future::{join, join_all};
+use parking_lot::Mutex;
 
 use super::client::retry_transient;
 use super::timeline::Timeline;
@@ -20,7 +25,9 @@ use super::{
     MINUTE, change_under_faults, create_timelines, draw_history_config, get_timestamp, update_rows,
 };
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
-use crate::environment::{ARCHIVE_BUCKET, Effect, Phase, format_bucket_key, get_true_unix_time};
+use crate::environment::{
+    ARCHIVE_BUCKET, Effect, Method, Phase, format_bucket_key, get_true_unix_time,
+};
 use crate::executor::{self, ProcessId, random, run_with_timeout, sleep};
 use crate::failure::{Failure, require};
 use crate::machine::Machine;
@@ -146,11 +153,13 @@ pub async fn run_archive_under_faults() -> Result<(), Failure> {
 async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<(), String> {
     let drills = (0..LIVE_DRILL_COUNT).map(async |index| {
         sleep(random::generate_duration(Duration::from_secs(1)..Duration::from_secs(8))).await;
-        recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1 + TIMED_DRILL_COUNT + index), None).await
+        run_live_drill(cluster, ARCHIVE_BUCKET + 1 + TIMED_DRILL_COUNT + index).await
     });
     let (timelines, drills) = join(change_under_faults(cluster, has_zones), join_all(drills)).await;
     let timelines = timelines?;
-    drills.into_iter().try_for_each(|result| check_live_drill(cluster, &timelines, result))?;
+    for recovered in drills.into_iter().filter_map(Result::transpose) {
+        check_live_drill(cluster, &timelines, recovered?)?;
+    }
     cluster.wait_for_pending_operations().await;
     let revocation = Operation::Configure {
         max_size_bytes: None,
@@ -210,21 +219,44 @@ fn has_gap(cluster: &Cluster, report: &RecoveryReport, name: &str) -> bool {
     report.shards_with_gaps.contains(&name.get_shard(cluster.config.shard_count))
 }
 
+/// Returns `None` if the archive lacks its first objects, or if one has expired during the drill.
+async fn run_live_drill(
+    cluster: &Rc<Cluster>,
+    bucket: usize,
+) -> Result<Option<(RecoveryReport, Databases)>, String> {
+    let (prefix, start_time) = (format_bucket_key(Some(ARCHIVE_BUCKET), ""), executor::get_time());
+    let objects = cluster.store.list_objects(&prefix).into_iter();
+    let keys = BTreeSet::from_iter(objects.map(|object| object.key[prefix.len()..].to_owned()));
+    let keys = Arc::new(Mutex::new(keys));
+    let written_keys = keys.clone();
+    let _observer = cluster.observe_store(move |request| {
+        (request.bucket, request.method) == (Some(ARCHIVE_BUCKET), Method::Put)
+            && written_keys.lock().insert(request.key.clone())
+    });
+    let error = match recover_cluster(cluster, Some(bucket), None).await {
+        Ok(recovered) => return Ok(Some(recovered)),
+        Err(error) => error,
+    };
+    let outlasts_retention =
+        executor::get_time() - start_time > cluster.config.node.history_retention;
+    match &error {
+        RecoveryError::NoBase(_) => Ok(None),
+        RecoveryError::Page(PageError::Object(ObjectError::Missing(key)))
+            if [TIMELINE_KEY, CLUSTER_KEY].contains(&key.as_str())
+                || outlasts_retention && keys.lock().contains(key) =>
+        {
+            Ok(None)
+        }
+        _ => Err(format!("a drill failed: {error}")),
+    }
+}
+
 /// Requires that a recovery of the latest state, during the faults, has every change before its complete time.
 fn check_live_drill(
     cluster: &Cluster,
     timelines: &[Timeline<'_>],
-    result: Result<(RecoveryReport, Databases), RecoveryError>,
+    (report, databases): (RecoveryReport, Databases),
 ) -> Result<(), String> {
-    let (report, databases) = match result {
-        Ok(recovered) => recovered,
-        // The archive can lack its first objects, and a short retention can end during the drill.
-        Err(RecoveryError::NoBase(_)) => return Ok(()),
-        Err(error) if error.to_string().starts_with("object timeline") => return Ok(()),
-        Err(error) if error.to_string().starts_with("object cluster") => return Ok(()),
-        Err(_) if cluster.config.node.history_retention < MINUTE => return Ok(()),
-        Err(error) => return Err(format!("a drill failed: {error}")),
-    };
     timelines.iter().try_for_each(|timeline| {
         let name = &timeline.client.name;
         let time_ms = report.complete_time_ms.filter(|_| !has_gap(cluster, &report, name));

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use flotilla_node::Timestamp;
+use futures::future::join;
 
 use super::archive::{
     check_recovery, destroy_main_bucket, read_complete_time, recover_cluster,
@@ -71,7 +72,7 @@ pub async fn run_base_ahead_of_chunks() -> Result<(), Failure> {
     sleep(2 * cluster.config.node.snapshot_period).await;
     drop(bases);
     sleep(10 * SECOND).await;
-    require_exact_recovery(cluster, &timelines[0], time).await
+    require_exact_recovery(cluster, ARCHIVE_BUCKET + 1, &timelines[0], time).await
 }
 
 /// A burst overflows the buffer of the chunks. The gap is none for an earlier time, at which the shard was idle.
@@ -87,16 +88,65 @@ pub async fn run_gap_after_idle_time() -> Result<(), Failure> {
         timelines[0].write_rows("REPLACE INTO items VALUES (0, randomblob(50000))").await?;
     }
     wait_until_archived(cluster).await?;
-    require_exact_recovery(cluster, &timelines[0], time).await
+    require_exact_recovery(cluster, ARCHIVE_BUCKET + 1, &timelines[0], time).await
+}
+
+/// Snapshots pass the records before and after a move or a takeover, before the new owner has written a chunk.
+pub async fn run_archive_through_new_owners() -> Result<(), Failure> {
+    let mut config = configure_cluster(2, 1);
+    config.node.snapshot_period = SECOND;
+    let cluster = &start_cluster(config).await?;
+    let timelines = create_timelines(cluster, 1).await?;
+    let mut times = Vec::new();
+    for _ in 0..2 {
+        wait_until_archived(cluster).await?;
+        let owner = cluster.find_owner(0)?.machine;
+        let replace_owner = async {
+            sleep(random::generate_duration(SECOND / 10..SECOND)).await;
+            if random::generate_bool(0.5) { owner.kill() } else { owner.shut_down().await }
+        };
+        let write_rows = async {
+            for _ in 0..10 {
+                timelines[0].write_rows("REPLACE INTO items VALUES (0, randomblob(10))").await?;
+                times.push(get_timestamp());
+                sleep(SECOND / 4).await;
+            }
+            Ok::<_, Failure>(())
+        };
+        join(write_rows, replace_owner).await.0?;
+        wait_until_archived(cluster).await?;
+        cluster.start_machines(2).await?;
+        sleep(10 * SECOND).await;
+    }
+    for (index, time) in times.into_iter().enumerate() {
+        require_exact_recovery(cluster, ARCHIVE_BUCKET + 1 + index, &timelines[0], time).await?;
+    }
+    Ok(())
+}
+
+/// The shard gets another owner during a long outage of the archive. The gap should be none for an earlier time.
+pub async fn run_takeover_during_archive_outage() -> Result<(), Failure> {
+    let cluster = &start_cluster(configure_cluster(2, 1)).await?;
+    let timelines = create_timelines(cluster, 1).await?;
+    wait_until_archived(cluster).await?;
+    let time = get_timestamp();
+    wait_until_archived(cluster).await?;
+    let outage = hold_uploads(cluster, "");
+    update_rows(&timelines, 6 * cluster.config.node.snapshot_period, SECOND).await?;
+    cluster.find_owner(0)?.machine.kill();
+    outage.discard_messages();
+    wait_until_archived(cluster).await?;
+    require_exact_recovery(cluster, ARCHIVE_BUCKET + 1, &timelines[0], time).await
 }
 
 async fn require_exact_recovery(
     cluster: &Rc<Cluster>,
+    bucket: usize,
     timeline: &Timeline<'_>,
     time: Timestamp,
 ) -> Result<(), Failure> {
     require_complete_time(cluster, Some(time)).await?;
-    let (report, databases) = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1), Some(time))
+    let (report, databases) = recover_cluster(cluster, Some(bucket), Some(time))
         .await
         .map_err(|error| error.to_string())?;
     let file = databases.get(&timeline.client.name).map(|(_, file)| file);
