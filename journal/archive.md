@@ -86,6 +86,11 @@ In 4 of 100 seeds the complete time fell after the nodes were killed, in seed 23
 A recovery to a time reported a gap unless it had seen a later record, which an idle shard may lack: its next record can be in a base before it is in a chunk, or be the first one lost to an outage.
 Each base now says until when the chunks were complete. An owner that claims the shard during an outage does not know that, and the recovery still reports a gap.
 
+## Gaps after a change of owner
+
+A new owner writes its first chunk up to 5 s after its claim. If a snapshot came first, it skipped the inherited records, and a recovery to those seconds reported a gap. Until its first round has ended, it now walks back through the history
+to the step that the chunks reach, and writes the records from there. It gives up after four steps, as after a long outage, since the new records wait meanwhile. Later rounds still skip: there the archive is slower than the commits.
+
 ## An emptied archive
 
 A node notices that its report or the timeline is gone. Each shard then writes its chunks from the checkpoint on, lists its packs, and writes a base. Its complete time counts only from that round.

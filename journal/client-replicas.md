@@ -26,6 +26,9 @@ all generations of the shard, so every earlier position is foreign. A bucket tha
 
 Each step is two generations. An old replica enters the first with an unknown state and gets everything. A new one enters the second with an export. With one generation, a prototype downloaded each database twice.
 
+No incarnation fits in a position either. The client takes a generation from the server only at its bootstrap, and then only adds: one request for each generation, 4 KB for each frame. So `n` bits that a lost history
+cannot repeat cost about 2^`n` requests or frames after every move. Generations that follow the clock would cost a request for each tick that a database has been idle. An expected-failure test keeps the case.
+
 ## A pull that never ends
 
 libSQL asks for frames until it gets none. A request takes about 10 ms, so on a database with a commit in each of them it would never stop, and its next request looks like a new pull, which must get the newest commit.
@@ -48,6 +51,11 @@ Three things in the client's source shaped the rest:
 - It walks to a new generation one request at a time. Many replicas of a busy database could fill generations faster than a distant one walks, so a generation lasts at least a snapshot period.
 
 In `offline` mode with a sync interval, the client takes the uncommitted frame for a local write and is refused, as that mode's writes are anyway.
+
+## Memory
+
+A step of a large pull is a region: 16 MiB on the owner while it reads, and 8 MiB on the entry node until the client has taken it. Each side charges at most 128 MiB to the shared memory.
+A step that gets no charge has 256 pages instead, so no pull waits for the memory of stalled clients, or of its own other side.
 
 ## What the stock clients do
 
