@@ -108,6 +108,7 @@ impl Cluster {
                 Endpoint::Pipeline,
                 &body,
                 idempotency_key.is_some(),
+                true,
                 code,
                 &message,
             )

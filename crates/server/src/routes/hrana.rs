@@ -12,7 +12,7 @@ use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
 use flotilla_engine::{
     BatonLoss, Endpoint, SessionState, SqlOptions, build_aborting_response, find_transaction_baton,
-    force_aborting_response, is_stream_close, may_commit_changes,
+    is_stream_close, may_commit_changes,
 };
 use flotilla_format::DatabaseName;
 use flotilla_node::{ErrorCode, Operation, Request};
@@ -324,13 +324,13 @@ async fn abort_transaction(
     }
     let session = head.as_ref().and_then(|head| Some(head.session.as_ref()?.0)).unwrap_or_default();
     let has_key = head.is_some_and(|head| head.has_key);
-    let build_response = if is_aborted { build_aborting_response } else { force_aborting_response };
     let build = move || {
         // Status 200 is final for a request with a key.
         let response = (!has_key)
             .then(|| serverless::build_session_response(endpoint, &bytes, session, &error));
         response.flatten().or_else(|| {
-            build_response(endpoint, &bytes, has_key, error.code.get_name(), &error.message)
+            let code = error.code.get_name();
+            build_aborting_response(endpoint, &bytes, has_key, is_aborted, code, &error.message)
         })
     };
     state.process_bytes(byte_count, build).await

@@ -40,8 +40,7 @@ pub use flotilla_sqlite::{
 pub use plan::is_stream_close;
 pub use refusal::{
     BatonSummary, BodySummary, build_aborting_response, continues_transaction,
-    find_transaction_baton, force_aborting_response, may_commit_changes, starts_with_commit,
-    write_errors,
+    find_transaction_baton, may_commit_changes, starts_with_commit, write_errors,
 };
 pub use request::{
     Access, BatonLoss, ClientTraits, Confirmation, Endpoint, ReleaseCondition, SqlError,

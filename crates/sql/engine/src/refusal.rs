@@ -28,23 +28,14 @@ const MAX_DECODED_BYTES: usize = 64 << 10;
 
 /// Returns the response to a request that failed with `code` and `message`, or `None` if an HTTP error
 /// is safe or necessary. `body` may be truncated or invalid.
+///
+/// Unless its transaction `is_aborted` on its owner, a COMMIT or ROLLBACK gets a response too: after an HTTP error,
+/// a client that keeps its baton would continue the transaction.
 pub fn build_aborting_response(
     endpoint: Endpoint,
     body: &[u8],
     has_idempotency_key: bool,
-    code: &str,
-    message: &str,
-) -> Option<Vec<u8>> {
-    force_aborting_response(endpoint, body, has_idempotency_key, code, message)
-        .filter(|_| !starts_with_transaction_end(endpoint, body))
-}
-
-/// Like `build_aborting_response`, for a transaction that may still be open on its owner. After an HTTP
-/// error to its COMMIT or ROLLBACK, a client that keeps its baton would continue it.
-pub fn force_aborting_response(
-    endpoint: Endpoint,
-    body: &[u8],
-    has_idempotency_key: bool,
+    is_aborted: bool,
     code: &str,
     message: &str,
 ) -> Option<Vec<u8>> {
@@ -53,6 +44,9 @@ pub fn force_aborting_response(
     // Status 200 is final for a request with a key, and another attempt at it may have committed.
     if has_idempotency_key && may_commit(endpoint, body) && !is_mutated(Mutation::AbortKeyedCommit)
     {
+        return None;
+    }
+    if is_aborted && starts_with_transaction_end(endpoint, body) {
         return None;
     }
     Some(write_errors(endpoint, summary.request_count, code, message).finish(Some(&baton), None))
@@ -324,7 +318,7 @@ mod tests {
 
     fn count_errors(body: &str) -> Option<usize> {
         let response =
-            build_aborting_response(Endpoint::Pipeline, body.as_bytes(), false, "A", "b")?;
+            build_aborting_response(Endpoint::Pipeline, body.as_bytes(), false, true, "A", "b")?;
         let response: Value = serde_json::from_slice(&response).unwrap();
         assert_eq!(response["baton"], format!("!{}", create_baton(true)));
         let results = response["results"].as_array().unwrap();
@@ -349,7 +343,8 @@ mod tests {
     #[test]
     fn request_with_a_key_gets_status_200_only_if_no_attempt_can_commit() {
         let is_aborted = |body: &str| {
-            build_aborting_response(Endpoint::Pipeline, body.as_bytes(), true, "A", "b").is_some()
+            build_aborting_response(Endpoint::Pipeline, body.as_bytes(), true, true, "A", "b")
+                .is_some()
         };
         let baton = create_baton(true);
         let body = build_body(&baton, &["DELETE FROM t"]);

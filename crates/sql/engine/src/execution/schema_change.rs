@@ -1,33 +1,32 @@
 //! Runs a schema change, and checks at the end of a request that its drops have left no orphans.
 
-use flotilla_hrana::{SqlSource, Statement, StreamRequest};
+use flotilla_hrana::{SqlSource, StreamRequest};
 use flotilla_sqlite::lexer::Lexer;
 use flotilla_sqlite::{CREATE_SEQUENCE_TABLE, Connection, Error as SqliteError};
 
 use super::Execution;
 use super::failure::Failure;
 use super::output::Output;
-use super::statement::{step_statement, write_empty_result};
+use super::statement::{StatementCall, step_statement, write_empty_result};
 use crate::sql::{StatementKind, split_statements};
 use crate::{ErrorCode, SqlError};
 
-/// Runs `sql`, a `StatementKind::OtherWrite` of the pipeline `requests`.
+/// Runs `call`, a `StatementKind::OtherWrite` of the pipeline `requests`.
 pub(super) fn run_schema_change(
     connection: &Connection,
     output: &mut Output,
-    sql: &str,
-    request: Option<&Statement>,
+    call: StatementCall,
     requests: &[StreamRequest],
 ) -> Result<(), Failure> {
-    if is_sequence_table_definition(sql) {
+    if is_sequence_table_definition(call.sql) {
         create_sequence_table(connection)?;
-        write_empty_result(output, request);
+        write_empty_result(output, call.request);
         return Ok(());
     }
     connection.run_schema_change(
-        sql,
+        call.sql,
         || !has_several_writes(requests),
-        || step_statement(connection, output, sql, StatementKind::OtherWrite, request),
+        || step_statement(connection, output, call),
     )
 }
 

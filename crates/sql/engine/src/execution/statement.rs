@@ -22,6 +22,14 @@ const TRANSIENT_CODES: [&str; 3] = ["SQLITE_BUSY", "STATEMENT_CANCELLED", "STATE
 /// Short statements never reach SQLite's progress handler.
 const STATEMENTS_PER_YIELD: usize = 16;
 
+#[derive(Clone, Copy)]
+pub(super) struct StatementCall<'a> {
+    pub sql: &'a str,
+    pub kind: StatementKind,
+    /// Has the arguments. Without it, no result is written.
+    pub request: Option<&'a Statement>,
+}
+
 impl Execution<'_> {
     /// Runs `sql`, and writes its result if there is a `request`. A statement of a sequence has none.
     pub(super) fn run_statement(
@@ -45,7 +53,7 @@ impl Execution<'_> {
             }
             self.stream.transaction = Transaction::None;
         }
-        let result = self.run_and_track(sql, kind, request);
+        let result = self.run_and_track(StatementCall { sql, kind, request });
         if let Some(code) = result.as_ref().err().and_then(Failure::get_statement_code) {
             self.output.work.record_error(code);
         }
@@ -65,12 +73,8 @@ impl Execution<'_> {
     }
 
     /// Runs `sql` on a stream whose transaction is not aborted, and updates that transaction.
-    fn run_and_track(
-        &mut self,
-        sql: &str,
-        kind: StatementKind,
-        request: Option<&Statement>,
-    ) -> Result<(), Failure> {
+    fn run_and_track(&mut self, call: StatementCall) -> Result<(), Failure> {
+        let StatementCall { sql, kind, request } = call;
         if kind != StatementKind::Rollback {
             self.check_progress()?;
         }
@@ -85,14 +89,14 @@ impl Execution<'_> {
         if kind.is_write() {
             self.check_write_access()?;
         }
-        let mut result = self.try_statement(sql, kind, request);
+        let mut result = self.try_statement(call);
         if !self.is_cancelled
             && matches!(result, Err(Failure::Sqlite(SqliteError::WriteLockRequired)))
         {
             if request.is_some() {
                 self.output.writer.discard_statement();
             }
-            result = self.upgrade_to_writer().and_then(|()| self.try_statement(sql, kind, request));
+            result = self.upgrade_to_writer().and_then(|()| self.try_statement(call));
         }
         match (kind, &result) {
             _ if !self.is_cancelled => {}
@@ -188,12 +192,8 @@ impl Execution<'_> {
         Error::new("STATEMENT_TIMEOUT", message).into()
     }
 
-    fn try_statement(
-        &mut self,
-        sql: &str,
-        kind: StatementKind,
-        request: Option<&Statement>,
-    ) -> Result<(), Failure> {
+    fn try_statement(&mut self, call: StatementCall) -> Result<(), Failure> {
+        let StatementCall { sql, kind, request } = call;
         let Database { account, activity, runtime, .. } = self.database;
         let requests = self.requests;
         let run = |connection: &Connection, output: &mut Output| match kind {
@@ -204,16 +204,15 @@ impl Execution<'_> {
             }
             _ if kind.may_commit(sql) => {
                 connection.check_commit(sql, account)?;
-                step_statement(connection, output, sql, kind, request)
+                step_statement(connection, output, call)
             }
-            StatementKind::OtherWrite => {
-                run_schema_change(connection, output, sql, request, requests)
+            StatementKind::OtherWrite => run_schema_change(connection, output, call, requests),
+            StatementKind::Rollback => {
+                connection.run_without_limits(|| step_statement(connection, output, call))
             }
-            StatementKind::Rollback => connection
-                .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
             _ => {
                 let sql = rewrite_statement(connection, sql, kind)?;
-                step_statement(connection, output, sql, kind, request)
+                step_statement(connection, output, StatementCall { sql, ..call })
             }
         };
         let name = self.volume.get_name();
@@ -244,12 +243,11 @@ fn rewrite_statement<'a>(
 pub(super) fn step_statement(
     connection: &Connection,
     output: &mut Output,
-    sql: &str,
-    kind: StatementKind,
-    request: Option<&Statement>,
+    call: StatementCall,
 ) -> Result<(), Failure> {
+    let StatementCall { kind, request, .. } = call;
     let initial_usage = connection.get_usage();
-    let result = write_rows(connection, output, sql, kind, request);
+    let result = write_rows(connection, output, call);
     let usage = connection.get_usage();
     let read_row_count = usage.read_row_count - initial_usage.read_row_count;
     let written_row_count = usage.written_row_count - initial_usage.written_row_count;
@@ -271,10 +269,9 @@ pub(super) fn step_statement(
 fn write_rows(
     connection: &Connection,
     output: &mut Output,
-    sql: &str,
-    kind: StatementKind,
-    request: Option<&Statement>,
+    call: StatementCall,
 ) -> Result<(), Failure> {
+    let StatementCall { sql, kind, request } = call;
     let preparation = if kind.is_cacheable() { Preparation::Cached } else { Preparation::Uncached };
     let mut statement = connection.prepare(sql, preparation)?;
     if let Some(request) = request {

@@ -112,8 +112,7 @@ fn rtree_reads_no_value_for_a_column_in_a_comment() {
     assert_eq!(client.execute("SELECT a0, a1 IS NULL, a2 IS NULL FROM boxes_rowid"), "box,1,1");
 }
 
-#[test]
-fn vocabulary_is_scanned_repeatedly_while_its_table_is_written() {
+fn create_vocabulary_client() -> Client {
     let mut client = Client::new();
     client.execute_all(&[
         "CREATE VIRTUAL TABLE notes USING fts5(body, row_count UNINDEXED)",
@@ -121,21 +120,23 @@ fn vocabulary_is_scanned_repeatedly_while_its_table_is_written() {
         "INSERT INTO notes VALUES ('a b c', 0)",
         "CREATE TABLE repetitions(n)",
         "INSERT INTO repetitions VALUES (1), (2)",
-        "INSERT INTO notes SELECT 'a b c', doc FROM repetitions CROSS JOIN terms",
     ]);
+    client
+}
+
+#[test]
+fn vocabulary_is_scanned_repeatedly_while_its_table_is_written() {
+    let mut client = create_vocabulary_client();
+    client
+        .execute_all(&["INSERT INTO notes SELECT 'a b c', doc FROM repetitions CROSS JOIN terms"]);
     assert_eq!(client.execute("SELECT group_concat(row_count) FROM notes"), "0,1,1,1,1,1,1");
 }
 
 /// `REPLACE` does not collect its rows for a delete trigger, so the second scan starts with pending terms.
 #[test]
 fn repeated_vocabulary_scan_flushes_pending_terms() {
-    let mut client = Client::new();
+    let mut client = create_vocabulary_client();
     client.execute_all(&[
-        "CREATE VIRTUAL TABLE notes USING fts5(body, row_count UNINDEXED)",
-        "CREATE VIRTUAL TABLE terms USING fts5vocab(notes, row)",
-        "INSERT INTO notes VALUES ('a b c', 0)",
-        "CREATE TABLE repetitions(n)",
-        "INSERT INTO repetitions VALUES (1), (2)",
         "CREATE TABLE latest(id PRIMARY KEY, doc)",
         "PRAGMA recursive_triggers = ON",
         "CREATE TRIGGER copy AFTER DELETE ON latest BEGIN INSERT INTO notes VALUES ('a b c', old.doc); END",
