@@ -75,10 +75,17 @@ impl Socket {
     }
 
     pub async fn send_request(&mut self, request: Value) -> i64 {
+        let request_id = self.buffer_request(request).await;
+        self.stream.flush().await.unwrap();
+        request_id
+    }
+
+    /// The request leaves in one write with the next one.
+    pub async fn buffer_request(&mut self, request: Value) -> i64 {
         self.next_request_id += 1;
         let request_id = self.next_request_id;
         let message = json!({"type": "request", "request_id": request_id, "request": request});
-        self.send_text(message.to_string()).await;
+        self.stream.feed(Message::text(message.to_string())).await.unwrap();
         request_id
     }
 

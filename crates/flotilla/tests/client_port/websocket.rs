@@ -208,6 +208,33 @@ async fn cursors_use_stored_sql_and_report_failed_steps() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn fetches_share_only_a_token_check_that_follows_their_arrival() {
+    let (cluster, client) = start_cluster(configure_cluster(2)).await;
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let entry_node = cluster.get_client(1 - cluster.find_owner("app", 0).await.unwrap().index);
+    let count_forwarded = async || {
+        entry_node.get_metrics().await.unwrap().get_value("flotilla_forwarded_requests_total")
+    };
+    let mut socket = Socket::open(&entry_node, &token).await;
+    let batch = json!({"steps": [{"stmt": {"sql": "VALUES (1), (2), (3)"}}]});
+    let fetch = json!({"type": "fetch_cursor", "cursor_id": 1, "max_count": 1});
+    socket.execute_sql(2, "BEGIN").await.unwrap();
+    // Stream 2 has a transaction, so its `open_cursor` may have no confirmation of its own.
+    for (stream_id, opening_count) in [(1, 1.0), (2, 2.0)] {
+        let initial_count = count_forwarded().await;
+        let open =
+            json!({"type": "open_cursor", "stream_id": stream_id, "cursor_id": 1, "batch": batch});
+        socket.buffer_request(open).await;
+        for expected_count in [opening_count, opening_count + 1.0] {
+            socket.buffer_request(fetch.clone()).await;
+            socket.call(fetch.clone()).await.unwrap();
+            assert_eq!(count_forwarded().await - initial_count, expected_count);
+        }
+        socket.call(json!({"type": "close_cursor", "cursor_id": 1})).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refused_request_frees_the_write_lock_of_its_transaction() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let close = json!({"type": "close_stream", "stream_id": 1});

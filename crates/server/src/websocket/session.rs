@@ -252,7 +252,7 @@ impl Session {
                 match self.find_cursor(cursor_id) {
                     Some(stream) => Dispatch::Queue(
                         stream.commands.clone(),
-                        Action::FetchCursor { max_count, token },
+                        Action::FetchCursor { max_count, token, arrival_time: Instant::now() },
                     ),
                     None => {
                         build_refusal("CURSOR_NOT_OPEN", format!("cursor {cursor_id} is not open"))

@@ -38,6 +38,7 @@ pub enum Action {
     FetchCursor {
         max_count: u32,
         token: Arc<str>,
+        arrival_time: Instant,
     },
     CloseCursor,
     Close,
@@ -59,6 +60,8 @@ pub struct Stream {
     interruption: Option<&'static str>,
     cursor: Option<Cursor>,
     has_cursor_timed_out: bool,
+    /// The last token that the owner has accepted with a confirmation, and a time before that request was sent.
+    checked_token: Option<(Arc<str>, Instant)>,
     _reservation: Reservation,
 }
 
@@ -71,6 +74,7 @@ impl Stream {
             interruption: None,
             cursor: None,
             has_cursor_timed_out: false,
+            checked_token: None,
             _reservation: reservation,
         }
     }
@@ -96,8 +100,9 @@ impl Stream {
                     let execution = Box::pin(self.execute_work(work, &token, is_last, start_time));
                     responder.send_result(execution.await);
                 }
-                Action::FetchCursor { max_count, token } => {
-                    responder.send_result(Box::pin(self.fetch_entries(max_count, &token)).await);
+                Action::FetchCursor { max_count, token, arrival_time } => {
+                    let fetch = Box::pin(self.fetch_entries(max_count, token, arrival_time));
+                    responder.send_result(fetch.await);
                 }
                 Action::CloseCursor => {
                     (self.cursor, self.has_cursor_timed_out) = (None, false);
@@ -182,7 +187,7 @@ impl Stream {
     async fn execute_work(
         &mut self,
         work: Box<SqlWork>,
-        token: &str,
+        token: &Arc<str>,
         closes_stream: bool,
         start_time: Instant,
     ) -> RequestResult {
@@ -192,6 +197,8 @@ impl Stream {
         let is_cursor = work.is_cursor;
         // A cursor request cannot close its stream.
         let closes_stream = closes_stream && !is_cursor;
+        // A request inside a transaction may rely on an earlier confirmation.
+        let check_time = (is_cursor && !self.has_transaction()).then(Instant::now);
         let outcome = self.send_pipeline(work, token, closes_stream).await;
         let metrics = &self.context.state.metrics;
         metrics.record_request(Interface::WebSocket, start_time.elapsed(), outcome.as_ref().err());
@@ -221,6 +228,7 @@ impl Stream {
             return Ok(result.into());
         }
         self.load_entries(result, reader).await?;
+        self.checked_token = check_time.map(|time| (token.clone(), time));
         Ok(JsonText::from_type("open_cursor"))
     }
 
@@ -297,14 +305,23 @@ impl Stream {
         Ok(())
     }
 
-    /// The entries are on this node, and only the owner knows whether `token` is revoked.
-    async fn fetch_entries(&mut self, max_count: u32, token: &str) -> RequestResult {
+    /// The entries are on this node, and only the owner knows whether `token` is revoked. Clients send fetches without
+    /// waiting, so one check serves all that have arrived before it.
+    async fn fetch_entries(
+        &mut self,
+        max_count: u32,
+        token: Arc<str>,
+        arrival_time: Instant,
+    ) -> RequestResult {
         let SocketContext { state, database, .. } = &*self.context;
-        let credential = state.authenticate(token, database)?;
-        if self.cursor.is_some() && !matches!(credential, Credential::Admin) {
+        let credential = state.authenticate(&token, database)?;
+        let is_checked = matches!(&self.checked_token, Some((text, time)) if *text == token && *time > arrival_time);
+        if self.cursor.is_some() && !is_checked && !matches!(credential, Credential::Admin) {
+            let check_time = Instant::now();
             let request =
                 Request::new(database.clone(), credential.clone(), Operation::CheckCursorAccess);
             state.execute_as_client(request).await?;
+            self.checked_token = Some((token, check_time));
         }
         if let Some(cursor) =
             self.cursor.take_if(|cursor| cursor.entries.is_empty() && cursor.reader.is_some())
