@@ -72,8 +72,7 @@ impl Engine {
             let token = CancellationToken::new();
             let supervision = self.interrupt_abandoned_job(&stream, &*volume, abandonment, &token);
             // On a saturated node, a light database would otherwise wait for a job of every busy one.
-            let has_low_priority =
-                database.request_count.get_value() > 1 && !stream.has_open_transaction();
+            let has_low_priority = !stream.has_open_transaction() && database.record_job_start();
             let (engine, interruption) =
                 (self.clone(), JobInterruption { token: token.clone(), eviction_class });
             let run = move || {

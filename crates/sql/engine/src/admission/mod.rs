@@ -7,6 +7,7 @@
 mod policy;
 mod queue;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_sqlite::Reservation;
@@ -19,6 +20,9 @@ use crate::refusal::may_have_baton;
 use crate::stream::{Stream, Transaction};
 use crate::{Access, Engine, ErrorCode, SqlError, VolumeId};
 
+/// A light database also gets requests at the same time, as from parallel queries of one page.
+const MAX_OVERLAPPING_JOB_COUNT: usize = 4;
+
 /// What a request holds from its admission to its end.
 #[derive(Default)]
 pub(crate) struct Admission {
@@ -30,6 +34,17 @@ pub(crate) struct Admission {
 pub struct PageWait {
     _guard: CounterGuard,
     _pauses: [ClockPause; 2],
+}
+
+impl Database {
+    /// Returns whether the database is busy: it has had several requests at a time for many jobs.
+    pub(crate) fn record_job_start(&self) -> bool {
+        if self.request_count.get_value() <= 1 {
+            self.overlapping_job_count.store(0, Relaxed);
+            return false;
+        }
+        self.overlapping_job_count.fetch_add(1, Relaxed) >= MAX_OVERLAPPING_JOB_COUNT
+    }
 }
 
 impl Engine {

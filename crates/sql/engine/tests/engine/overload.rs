@@ -206,16 +206,20 @@ fn overloaded_node_refuses_the_busiest_databases_first() {
 fn only_new_requests_of_busy_databases_have_low_priority() {
     let client = Client::with_table();
     let get_count = || client.platform.low_priority_job_count.load(Relaxed);
-    let mut transaction = client.open_stream();
-    transaction.execute("BEGIN IMMEDIATE");
-    let blocked_jobs = client.platform.job_lock.write();
-    let mut requests: Vec<_> = (0..3).map(|_| start_query(&client)).collect();
-    assert_eq!(get_count(), 2);
-    requests.push(start_query(&client.open_database(2)));
-    requests.push(transaction.start(build_requests(&["COMMIT"])));
-    assert_eq!(get_count(), 2);
-    drop(blocked_jobs);
-    assert_eq!(count_refusals(requests), 0);
+    // The first jobs of each series of overlapping requests keep their priority.
+    for initial_count in [0, 2] {
+        let mut transaction = client.open_stream();
+        transaction.execute("BEGIN IMMEDIATE");
+        let waiting_writer = client.start(build_requests(&[INSERT]));
+        for added_count in [0, 0, 0, 0, 1, 2] {
+            assert_eq!(count_refusals(vec![start_query(&client)]), 0);
+            assert_eq!(get_count(), initial_count + added_count);
+        }
+        assert_eq!(count_refusals(vec![start_query(&client.open_database(2))]), 0);
+        transaction.execute("COMMIT");
+        assert_eq!(count_refusals(vec![waiting_writer]), 0);
+        assert_eq!(get_count(), initial_count + 2);
+    }
 }
 
 #[test]
