@@ -91,6 +91,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [The test store: timing and distribution](test-store.md)
 - [The load generator](load-generator.md)
 - [The fleet](fleet.md)
+- [The congestion control of peer connections](peer-congestion-control.md)
 - [Figures of the builds from 0.2.0 to 0.4.2](earlier-figures.md)
 - [Figures of the released build](released-figures.md)
 - [What the fixes of 0.4.0 to 0.4.2 cost](cost-of-the-fixes.md)

@@ -181,3 +181,11 @@ What held that memory was not measured; requests that 39 peers had forwarded are
 
 **Question.** Is a zone's loss served again in 5 s when a third of the real machines and a log store vanish at once, at 60,000 commits a second on 400,000 databases?
 One machine is saturated by that load alone, and a killed process refuses connections, which a vanished machine does not. Forty nodes left half of their cores idle, so the first size to try is 15 nodes of 8 cores.
+
+**First run**, `65daeae3`: 15 nodes, three machines for each log store, eight for the main store and eight generators. They carried the load with half of the nodes' cores idle, at a p50 of 41 ms and a p99 of 286 ms, and no failure.
+A first attempt had pointed all nodes at one process of each store, which ran out of memory. After 64 s, all traffic of five nodes and their log store was dropped.
+
+- Three of the five logs were sealed within 2.8 s, and the last after 4.8 s.
+- At that moment one survivor lost 5 of its 8 cores to its host. Its log then took 2-3 s against its peers' 30-100 ms, **and it kept its shards**. Its write budget filled, and 7% of all commits failed until the run ended 45 s later.
+  It was also the first sealer of the two late logs.
+- The other nine survivors had a third of their cores idle.
