@@ -1,7 +1,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use flotilla_cluster::{Cluster, ClusterServices, FailedSteps, MemberProfile, Route};
+use flotilla_cluster::{Cluster, ClusterServices, MemberProfile, Route};
 use flotilla_engine::Engine;
 use flotilla_format::{ClusterRecord, IncarnationId, ShardId};
 use flotilla_log::{Log, LogConfig};
@@ -31,7 +31,6 @@ pub struct NodeServices {
     pub transport: Arc<dyn Transport>,
     pub cache_device: Arc<dyn CacheDevice>,
     pub cluster: ClusterRecord,
-    pub failed_steps: FailedSteps,
 }
 
 /// One incarnation. After it has stopped, the process starts another one.
@@ -96,7 +95,6 @@ impl Node {
                 version: env!("CARGO_PKG_VERSION").to_owned(),
                 zone: config.zone.clone(),
             },
-            failed_steps: services.failed_steps,
             log,
             transport: services.transport,
             control_store: store.with_class(TrafficClass::Control),

@@ -176,7 +176,6 @@ impl Machine {
             transport: self.network.connect(self.index, process.id),
             cache_device: self.disk.clone(),
             cluster,
-            failed_steps: Default::default(),
         };
         loop {
             let zone = services.log_buckets.as_ref().map(|_| format_zone_name(self.index));

@@ -9,20 +9,19 @@ use flotilla_format::{Epoch, IncarnationId, ShardId};
 use flotilla_log::Log;
 use flotilla_peer::{Message, Transport};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::{ObjectError, Store};
+use flotilla_store::{BASE_UPLOAD_RATE, ObjectError, Store};
 use futures::future::{join, join_all};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::announcer::Announcer;
 use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION};
-use crate::health::{FailedSteps, HealthMonitor};
+use crate::health::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
 use crate::sealer::Sealer;
-use crate::slowness::{SlownessMonitor, measure_wake_delay};
 use crate::view::{Phase, Slowness, WATCHED_MEMBER_COUNT};
-use crate::watcher::{Watcher, Watches};
+use crate::watcher::Watcher;
 use crate::{CallError, Directory, Member, MemberProfile, encode_reply};
 
 const LISTING_INTERVAL: Duration = Duration::from_secs(5);
@@ -31,7 +30,6 @@ pub struct ClusterServices {
     /// The mean load of the members below which no node is drained for being slow.
     pub min_shedding_load: u32,
     pub profile: MemberProfile,
-    pub failed_steps: FailedSteps,
     pub log: Arc<Log>,
     pub transport: Arc<dyn Transport>,
     /// On `Pool::Log`, for heartbeats and for watching other members.
@@ -55,7 +53,6 @@ pub struct Cluster {
     messenger: Arc<Messenger>,
     announcer: Arc<Announcer>,
     health_monitor: Arc<HealthMonitor>,
-    slowness_monitor: Arc<SlownessMonitor>,
     sealer: Arc<Sealer>,
     watcher: Arc<Watcher>,
 }
@@ -86,15 +83,23 @@ impl Cluster {
             transport: transport.clone(),
         });
         let announcer = Announcer::start(messenger.clone());
-        let health_monitor = HealthMonitor::start(
-            store.clone(),
-            log.clone(),
-            messenger.clone(),
-            announcer.clone(),
-            services.failed_steps,
-        );
-        let slowness_monitor =
-            SlownessMonitor::new(health_monitor.clone(), services.min_shedding_load).into();
+        let health_monitor = Arc::new(HealthMonitor {
+            runtime: runtime.clone(),
+            directory: directory.clone(),
+            announcer: announcer.clone(),
+            messenger: messenger.clone(),
+            store: store.clone(),
+            log: log.clone(),
+            sweep_signal: Default::default(),
+            checks: Default::default(),
+            heartbeat_times: Default::default(),
+            recovery_end: Default::default(),
+            speed_result: Default::default(),
+            min_shedding_load: services.min_shedding_load,
+        });
+        runtime.spawn(Pool::Background, health_monitor.clone().sweep_probes());
+        runtime.spawn(Pool::Log, health_monitor.clone().write_heartbeats());
+        runtime.spawn(Pool::Log, health_monitor.clone().read_own_record());
         let sealer =
             Arc::new(Sealer::new(services.sealing_store, messenger.clone(), announcer.clone()));
         let watcher = Arc::new(Watcher {
@@ -103,7 +108,7 @@ impl Cluster {
             messenger: messenger.clone(),
             health_monitor: health_monitor.clone(),
             sealer: sealer.clone(),
-            silence: Default::default(),
+            pinged_times: Default::default(),
         });
         let cluster = Arc::new(Self {
             runtime,
@@ -111,7 +116,6 @@ impl Cluster {
             messenger,
             announcer,
             health_monitor,
-            slowness_monitor,
             sealer,
             watcher,
         });
@@ -122,11 +126,10 @@ impl Cluster {
 
     /// All periodic parts of failure detection share one wake-up.
     async fn watch_health(self: Arc<Self>) {
-        let mut watches = Watches::new();
         loop {
-            watches = self.watcher.start_pings(watches);
+            self.watcher.start_pings();
             self.health_monitor.start_due_checks();
-            self.slowness_monitor.record_sample(measure_wake_delay(&self.runtime).await);
+            self.health_monitor.take_sample().await;
         }
     }
 
@@ -140,7 +143,8 @@ impl Cluster {
         }
         self.health_monitor.check_all_steps().await;
         self.fetch_orphan_epochs().await;
-        self.slowness_monitor.start_checks().await;
+        self.health_monitor.drain_if_slow().await;
+        self.runtime.spawn(Pool::Log, self.health_monitor.clone().watch_delay());
         self.announcer.advance_phase(Phase::Accepting);
         self.health_monitor.update_suspension();
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
@@ -196,21 +200,21 @@ impl Cluster {
 
     /// Returns whether neither the store nor a peer answers. A stall of the store alone affects all nodes.
     pub fn is_isolated(&self) -> bool {
-        self.health_monitor.is_stalled() && self.watcher.has_lost_all_peers()
+        self.health_monitor.is_stalled() && self.watcher.has_lost_all_peers(MAX_TIMEOUT)
     }
 
     pub fn is_impaired(&self) -> bool {
-        self.health_monitor.is_stalled() || self.watcher.has_lost_all_peers()
+        self.health_monitor.is_stalled() || self.watcher.has_lost_all_peers(MAX_TIMEOUT)
     }
 
-    /// Returns the share of the last moments in which this node delayed commits much more than a peer.
-    pub fn get_delayed_share(&self) -> f64 {
-        self.slowness_monitor.get_delayed_share()
+    /// Returns whether this node delays commits much more than a peer.
+    pub fn is_delayed(&self) -> bool {
+        self.health_monitor.is_delayed()
     }
 
     /// Returns whether this node can take the shards of a slow one, whose cause it may share.
     pub async fn has_fast_link(&self) -> bool {
-        self.slowness_monitor.has_fast_link().await
+        !self.health_monitor.is_slower_than_peers().await
     }
 
     /// Stops accepting shards for good.
@@ -235,7 +239,9 @@ impl Cluster {
     /// Tells this node's view at once, and all members soon, that this node has claimed `shard`, of which
     /// `backlog_bytes` are in no snapshot.
     pub fn announce_claim(&self, shard: ShardId, epoch: Epoch, backlog_bytes: u64) {
-        self.slowness_monitor.record_claim(backlog_bytes);
+        // A snapshot uploads them, and then a merge, at least at the rate that the pace adds to the demand.
+        let upload_time = Duration::from_secs_f64(2.0 * backlog_bytes as f64 / BASE_UPLOAD_RATE);
+        self.health_monitor.extend_recovery(upload_time);
         self.announcer.announce_shards(vec![(shard, epoch)]);
     }
 
@@ -250,7 +256,6 @@ impl Cluster {
     pub fn export_gauges(&self) {
         metrics::gauge!("flotilla_members").set(self.get_view().get_members().count() as f64);
         self.health_monitor.export_gauges();
-        self.slowness_monitor.export_gauges();
     }
 
     /// Sends a request of the node. It has no timeout, but fails once `target` is sealed.
@@ -309,7 +314,7 @@ impl Cluster {
             }
             ControlRequest::Probe(step, size) => {
                 return encode_reply(
-                    &self.health_monitor.prober.run_probe(step, size, MAX_TIMEOUT).await,
+                    &self.health_monitor.run_probe(step, size, MAX_TIMEOUT).await,
                     Bytes::new(),
                 );
             }

@@ -20,7 +20,6 @@ mod watcher;
 pub use cluster::{Cluster, ClusterServices, Received};
 pub use control::{Placement, ShardLoad, ShardRequest, Usage};
 pub use directory::Directory;
-pub use health::FailedSteps;
 pub use messenger::CallError;
 pub use protocol::encode_reply;
 pub use view::{Member, MemberProfile, Route, View};

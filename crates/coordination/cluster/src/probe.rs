@@ -1,4 +1,4 @@
-//! The kinds of store requests that a node needs, their progress, and a probe of each.
+//! The kinds of store requests that a node needs, and a probe of each.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,16 +7,14 @@ use flotilla_format::keys::{
     HEARTBEAT_PREFIX, MANIFEST_PREFIX, NODE_PREFIX, format_pack_key, format_segment_key,
 };
 use flotilla_format::{Epoch, PackId, ShardId};
-use flotilla_log::Log;
-use flotilla_runtime::Pool;
-use flotilla_store::{MIN_PROBE_BYTES, Method, PutCondition, Store, TrafficClass};
+use flotilla_store::{Method, PutCondition, TrafficClass};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 
-use crate::control::MIN_TIMEOUT;
-
-/// A cancelled PUT may still be stored, so the sweep starts this long after the probe.
-const SWEEP_DELAY: Duration = Duration::from_secs(60);
+use crate::Member;
+use crate::control::{LONG_TIMEOUT, MAX_TIMEOUT};
+use crate::health::HealthMonitor;
+use crate::protocol::ControlRequest;
 
 /// The names are those of the store's directories.
 #[derive(
@@ -33,94 +31,67 @@ pub(crate) enum Objects {
     Heartbeats,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Step {
-    Put(Objects),
-    Get(Objects),
-}
+pub(crate) type Step = (Method, Objects);
 
-impl Step {
-    /// Returns all that commits, reads, checkpoints and takeovers need.
-    pub fn list_required() -> impl Iterator<Item = Self> {
-        use Objects::{Blobs, Layers, Log, Nodes, Segments, Shards};
-        let objects = [Log, Blobs, Segments, Layers, Shards, Nodes].into_iter();
-        objects.flat_map(|objects| [Self::Put(objects), Self::Get(objects)])
+impl HealthMonitor {
+    /// Starts `attempt` with the index of each round, and yields the results.
+    pub fn repeat_attempts<F: Future>(
+        &self,
+        may_overlap: bool,
+        get_interval: impl Fn() -> Duration,
+        attempt: impl FnMut(usize) -> F,
+    ) -> impl Stream<Item = F::Output> {
+        let wait = move |round| self.runtime.sleep(get_interval()).map(move |()| round);
+        let rounds = stream::iter([0]).chain(stream::iter(1..).then(wait));
+        rounds.map(attempt).buffer_unordered(if may_overlap { usize::MAX } else { 1 })
     }
 
-    /// Returns how long a node that is impaired in this step may hand over its shards before it is fenced. A hand-over
-    /// needs durable commits, and ends no request that waits for a download. No request waits for a checkpoint.
-    pub fn get_hand_over_timeout(self, size: u64) -> Option<Duration> {
-        match self {
-            // Only large commits wait, and a hand-over needs none.
-            Self::Put(Objects::Blobs) if size > MIN_PROBE_BYTES => None,
-            Self::Put(Objects::Log | Objects::Blobs) => Some(Duration::ZERO),
-            Self::Get(_) => Some(MIN_TIMEOUT),
-            Self::Put(_) => None,
-        }
+    /// Like `run_probe`, on `peer`.
+    pub async fn probe_peer(
+        &self,
+        peer: Option<Arc<Member>>,
+        step: Step,
+        size: u64,
+    ) -> Option<Duration> {
+        let call = self.messenger.call_control(peer.as_ref()?, ControlRequest::Probe(step, size));
+        self.runtime.run_with_timeout(MAX_TIMEOUT, call).await?.ok()?
     }
 
-    pub fn get_request_kind(self) -> (Method, Objects) {
-        match self {
-            Self::Put(objects) => (Method::Put, objects),
-            Self::Get(objects) => (Method::Get, objects),
-        }
-    }
-}
-
-pub(crate) struct Prober {
-    store: Store,
-    log: Arc<Log>,
-    sweep_signal: Notify,
-}
-
-impl Prober {
-    pub fn start(store: Store, log: Arc<Log>) -> Arc<Self> {
-        let prober = Arc::new(Self { store, log, sweep_signal: Notify::new() });
-        prober.store.get_runtime().spawn(Pool::Background, prober.clone().sweep_probes());
-        prober
-    }
-
-    /// Makes one attempt at `step` with `size` bytes of test data. Returns its duration if it succeeds within `timeout`.
+    /// Makes one attempt at `step` with `size` bytes of test data. If it succeeds within `timeout`, returns the delay
+    /// that a forwarded request with that step would have.
     pub async fn run_probe(&self, step: Step, size: u64, timeout: Duration) -> Option<Duration> {
-        let (store, (method, objects)) = (&self.store, step.get_request_kind());
-        let runtime = store.get_runtime();
+        let (store, runtime, (method, objects)) = (&self.store, &self.runtime, step);
+        let (id, start_time) = (runtime.generate_random_u64(), runtime.get_monotonic_time());
+        let (own, generate_key) = (&self.directory.own, |prefix| store.generate_probe_key(prefix));
         let probe = async {
-            let (id, incarnation) = (runtime.generate_random_u64(), self.log.get_incarnation());
             let (key, condition) = match objects {
                 Objects::Log => return self.log.probe_slots(method, size).await,
                 Objects::Blobs => return self.log.probe_blobs(method, size).await,
-                Objects::Segments => (format_segment_key(incarnation, id), PutCondition::None),
+                Objects::Segments => (format_segment_key(own.incarnation, id), PutCondition::None),
                 Objects::Layers => (format_pack_probe_key(id), PutCondition::None),
-                Objects::Shards => {
-                    (store.generate_probe_key(MANIFEST_PREFIX), PutCondition::Absent)
-                }
-                Objects::Nodes => (store.generate_probe_key(NODE_PREFIX), PutCondition::Absent),
-                Objects::Heartbeats => {
-                    (store.generate_probe_key(HEARTBEAT_PREFIX), PutCondition::None)
-                }
+                Objects::Shards => (generate_key(MANIFEST_PREFIX), PutCondition::Absent),
+                Objects::Nodes => (generate_key(NODE_PREFIX), PutCondition::Absent),
+                Objects::Heartbeats => (generate_key(HEARTBEAT_PREFIX), PutCondition::None),
             };
             store.try_probe(method, &key, size, condition).await
         };
         self.sweep_signal.notify_one();
-        let start_time = runtime.get_monotonic_time();
-        runtime
-            .run_with_timeout(timeout, probe)
-            .await?
-            .then(|| runtime.get_elapsed_time(start_time))
+        let is_success = runtime.run_with_timeout(timeout, probe).await?;
+        is_success.then(|| runtime.get_elapsed_time(start_time) + own.get_entry_delay())
     }
 
     /// Deletes the probes of all nodes some time after each of this node's own. The log's sweep finds the other kinds.
-    async fn sweep_probes(self: Arc<Self>) {
+    pub async fn sweep_probes(self: Arc<Self>) {
         let store = self.store.with_class(TrafficClass::Checkpoint);
-        let pack_key = format_pack_probe_key(0);
         loop {
             self.sweep_signal.notified().await;
-            store.get_runtime().sleep(SWEEP_DELAY).await;
-            self.log.start_probe_sweep(SWEEP_DELAY);
+            // A probe lasts for up to `LONG_TIMEOUT`, and a cancelled PUT may still be stored.
+            self.runtime.sleep(2 * LONG_TIMEOUT).await;
+            self.log.start_probe_sweep(2 * LONG_TIMEOUT);
             for prefix in [MANIFEST_PREFIX, NODE_PREFIX, HEARTBEAT_PREFIX] {
                 store.sweep_probes(prefix).await;
             }
-            let packs = store.list(pack_key.trim_end_matches('0')).await;
+            let packs = store.list(format_pack_probe_key(0).trim_end_matches('0')).await;
             store.enqueue_deletion(packs.into_iter().map(|entry| entry.key).collect());
         }
     }

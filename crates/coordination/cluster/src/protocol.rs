@@ -47,7 +47,7 @@ pub(crate) enum ControlRequest {
     Failed(IncarnationId),
     /// Has no effect. Like any request, it is refused unless the member's store has the sender's record.
     CheckSender,
-    /// The reply is how long one attempt at this step with this many bytes has taken, if it has succeeded.
+    /// The reply is the result of `HealthMonitor::run_probe` for this step and size.
     Probe(Step, u64),
     /// The reply has the highest epoch that the member knows for each of these shards.
     FindEpochs(Vec<ShardId>),

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Usage;
+use crate::control::FailureDetector;
 use crate::messenger::Link;
 
 /// Each node watches this many responsive members that follow it on the ring.
@@ -64,9 +65,9 @@ pub(crate) struct MemberState {
     pub is_suspect: bool,
     pub slowness: Option<Slowness>,
     pub log_latency: Duration,
-    /// How late its latest timer was.
+    /// The moving average of how late its timer is.
     pub wake_delay: Duration,
-    /// Of the first reply to its latest round of pings.
+    /// The lowest of its latest pings of each watched member.
     pub round_trip: Duration,
 }
 
@@ -95,6 +96,7 @@ pub struct Member {
     pub(crate) state: Mutex<MemberState>,
     pub(crate) contact_times: Mutex<ContactTimes>,
     pub(crate) link: Mutex<Link>,
+    pub(crate) detector: Mutex<FailureDetector>,
     /// False until it is known that this node's store is the member's, and not a copy of that.
     pub(crate) has_same_store: AtomicBool,
     /// Whether this node watches the member, and is about to find that it has failed.
@@ -147,10 +149,10 @@ impl Member {
         self.state.lock().slowness
     }
 
-    /// Returns what the member adds to a request that it forwards.
+    /// Returns what the member adds to a request that it forwards, which waits for a core three times.
     pub(crate) fn get_entry_delay(&self) -> Duration {
         let state = self.state.lock();
-        state.wake_delay + state.round_trip
+        3 * state.wake_delay + state.round_trip
     }
 
     /// Returns what the member adds to a commit, whatever the tenant.
@@ -367,6 +369,7 @@ impl View {
             state: Mutex::default(),
             contact_times: Mutex::default(),
             link: Mutex::default(),
+            detector: Mutex::default(),
             has_same_store: AtomicBool::new(false),
             is_suspected: AtomicBool::new(false),
             refusal_warning: Once::new(),

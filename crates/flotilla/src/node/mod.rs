@@ -187,7 +187,6 @@ async fn serve_node(
             transport: transport.clone(),
             cache_device: Arc::new(cache_device::CacheFile::new(cache_file)?),
             cluster,
-            failed_steps: Default::default(),
         },
         node_config,
         server_config: Arc::new(server_config),

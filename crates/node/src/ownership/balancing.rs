@@ -84,9 +84,9 @@ impl Balancer {
             let shards = self.shards.get_all();
             let works = shards.iter().map(|shard| (shard.id, shard.activity.take_work()));
             let interval = self.runtime.get_elapsed_time(start_time);
-            let delayed_share = self.cluster.get_delayed_share();
+            let is_delayed = self.cluster.is_delayed();
             self.loads.lock().record_work(works, interval);
-            self.loads.lock().record_pressure(store.is_backlog_awaited(), delayed_share, interval);
+            self.loads.lock().record_pressure(store.is_backlog_awaited(), is_delayed, interval);
             self.publish_load();
         }
     }
@@ -160,7 +160,7 @@ impl Balancer {
             // A node whose commits are late may be about to be drained.
             if !self.cluster.own.is_accepting()
                 || self.cluster.is_store_throttled()
-                || self.cluster.get_delayed_share() > 0.25
+                || self.cluster.is_delayed()
             {
                 continue;
             }

@@ -47,9 +47,10 @@ impl LoadMeter {
         self.has_waiting_writes() || self.delayed_share > 0.5
     }
 
-    pub fn record_pressure(&mut self, is_awaited: bool, delayed_share: f64, interval: Duration) {
+    pub fn record_pressure(&mut self, is_awaited: bool, is_delayed: bool, interval: Duration) {
         self.waiting_time = if is_awaited { self.waiting_time + interval } else { Duration::ZERO };
-        self.delayed_share += (delayed_share - self.delayed_share) * get_sample_share(interval);
+        self.delayed_share +=
+            (f64::from(is_delayed) - self.delayed_share) * get_sample_share(interval);
     }
 
     /// Continues the average of the shard's previous owner.

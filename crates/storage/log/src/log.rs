@@ -76,7 +76,6 @@ pub struct Log {
     pub(crate) checkpointed_lsn: AtomicU64,
     /// The size of all entries, durable or not, that no published segment holds.
     pub(crate) unsegmented_bytes: AtomicU64,
-    periodic_entry_count: AtomicU64,
     pub(crate) upload_signal: Notify,
     pub(crate) segment_signal: Notify,
     is_fenced: AtomicBool,
@@ -130,7 +129,6 @@ impl Log {
             durable_lsn: AtomicU64::new(0),
             checkpointed_lsn: AtomicU64::new(0),
             unsegmented_bytes: AtomicU64::new(0),
-            periodic_entry_count: AtomicU64::new(0),
             upload_signal: Notify::new(),
             segment_signal: Notify::new(),
             is_fenced: AtomicBool::new(false),
@@ -173,17 +171,6 @@ impl Log {
 
     pub fn get_last_lsn(&self) -> Lsn {
         self.state.lock().batcher.get_last_lsn()
-    }
-
-    /// Call it after the append of an entry that a timer has caused, and no request.
-    pub fn count_periodic_entry(&self) {
-        self.periodic_entry_count.fetch_add(1, Ordering::Release);
-    }
-
-    /// Returns the number of all other entries, which follows the load.
-    pub fn count_requested_entries(&self) -> u64 {
-        let periodic_count = self.periodic_entry_count.load(Ordering::Acquire);
-        self.get_last_lsn().0 - periodic_count
     }
 
     pub fn get_durable_lsn(&self) -> Lsn {

@@ -57,22 +57,17 @@ impl Log {
         )
     }
 
-    /// See `Store::get_refused_share`.
-    pub fn get_refused_share(&self) -> f64 {
-        // Positive numbers have the order of their bits.
-        f64::from_bits(
-            self.buckets.select_quorum_value(|store| store.get_refused_share().to_bits()),
-        )
-    }
-
     /// Returns those of an upload to a quorum.
     pub fn get_upload_latencies(&self) -> Latencies {
         self.buckets.get_upload_latencies()
     }
 
     /// Call it when a probe has shown the end of a stall, during which the repeats of batches have become rare.
+    /// It also restarts the time of `get_stalled_time`.
     pub fn reset_backoff(&self) {
-        self.state.lock().batcher.reset_backoff();
+        let mut state = self.state.lock();
+        state.batcher.reset_backoff();
+        state.progress_time = self.runtime.get_monotonic_time();
         self.upload_signal.notify_one();
     }
 

@@ -119,7 +119,6 @@ impl Shard {
     pub(crate) fn log_database_usage(&self, state: &mut ShardState, id: DatabaseId) {
         let Some((name, totals)) = state.unlogged_usage.totals.0.remove(&id) else { return };
         self.log_record(state, &name, id, Change::Usage { totals }, None);
-        self.context.log.count_periodic_entry();
     }
 }
 

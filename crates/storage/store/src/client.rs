@@ -20,7 +20,7 @@ use self::hedging::STALL_TIMEOUT;
 pub use self::limits::Method;
 use self::limits::RequestLimits;
 use self::progress::ProgressTable;
-pub use self::progress::{MIN_PROBE_BYTES, Progress};
+pub use self::progress::{MAX_PROBE_BYTES, MIN_PROBE_BYTES, Progress};
 use self::throttle::Throttle;
 use crate::deletion::DeletionQueue;
 use crate::link::{Backlog, Link};
@@ -167,11 +167,6 @@ impl Store {
     /// Returns the minimum time between log uploads, or `None` unless the store is throttling.
     pub fn get_request_spacing(&self) -> Option<Duration> {
         self.shared.throttle.lock().get_spacing(self.runtime.get_monotonic_time())
-    }
-
-    /// Returns the share of the recent requests that were refused, or 0 unless the store is throttling.
-    pub fn get_refused_share(&self) -> f64 {
-        self.get_request_spacing().unwrap_or_default().div_duration_f64(throttle::MAX_SPACING)
     }
 
     pub fn is_throttled(&self) -> bool {

@@ -16,11 +16,12 @@ pub use backend::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
 };
 pub use client::{
-    MAX_SMALL_BYTES, MIN_PROBE_BYTES, Method, Progress, PutOutcome, Store, try_put_if,
+    MAX_PROBE_BYTES, MAX_SMALL_BYTES, MIN_PROBE_BYTES, Method, Progress, PutOutcome, Store,
+    try_put_if,
 };
 pub use latency::Latencies;
 use latency::LatencyTracker;
-pub use link::{Backlog, CompactionDemand};
+pub use link::{BASE_UPLOAD_RATE, Backlog, CompactionDemand};
 pub use log_buckets::{
     ConnectionCheck, LogBucket, LogBucketRef, LogBucketSettings, LogBucketState, LogBuckets,
     StoreConnector, read_registry,

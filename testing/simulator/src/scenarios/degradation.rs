@@ -259,6 +259,32 @@ pub async fn run_starved_node_after_stall() -> Result<(), Failure> {
     .await
 }
 
+/// A node's process stops again and again, each time for less than the timeout of its pings. It must be drained.
+pub async fn run_repeated_pauses() -> Result<(), Failure> {
+    run_script(configure_cluster(3), async |cluster| {
+        let machine = &cluster.machines[0];
+        let process = machine.get_process().ok_or("node 0 has no process".to_owned())?.id;
+        let (pause_ms, run_ms) = random::choose_item(&[(450, 50), (450, 200), (300, 30)]);
+        cluster.measure_p99(PERIOD).await?;
+        let repeat_pauses = async {
+            loop {
+                process.pause_after(0);
+                sleep(Duration::from_millis(pause_ms)).await;
+                process.resume();
+                sleep(Duration::from_millis(run_ms)).await;
+            }
+        };
+        let result = select(pin!(cluster.measure_p99(2 * PERIOD)), pin!(repeat_pauses)).await.factor_first().0;
+        process.resume();
+        let (shard_count, is_ready) = (machine.get_shard_count(), machine.is_ready());
+        require(shard_count == 0 && !is_ready, || {
+            format!("shard_count={shard_count} and is_ready={is_ready} with pause_ms={pause_ms} and run_ms={run_ms}")
+        })?;
+        result.and(cluster.require_no_fencing())
+    })
+    .await
+}
+
 /// With zones, the last uploads of a node's log before its drain were slow. It must get shards again once it is fast.
 pub async fn run_return_with_idle_log() -> Result<(), Failure> {
     run_script(configure_cluster(3).with_zones(), async |cluster| {

@@ -223,8 +223,9 @@ pub async fn run_hanging_large_requests() -> Result<(), Failure> {
     .await
 }
 
-/// One node's downloads hang from a size of 16 KiB on. Its next incarnation must take shards only once they work.
-pub async fn run_hanging_large_downloads() -> Result<(), Failure> {
+/// One node's downloads hang from a size of 16 KiB on, since before its process has started or since it has joined.
+/// It must take shards only once they work.
+pub async fn run_hanging_large_downloads(hangs_before_start: bool) -> Result<(), Failure> {
     // With fewer databases, all those of one node may compress to less than that size.
     let mut config = ClusterConfig::new(3, 6, 36);
     config.node.snapshot_period = Duration::from_secs(2);
@@ -238,19 +239,25 @@ pub async fn run_hanging_large_downloads() -> Result<(), Failure> {
             machine.disk.erase();
         }
         let index = random::generate_integer(0..cluster.machines.len());
+        let machine = &cluster.machines[index];
+        cluster.start_machines(cluster.machines.len()).await?;
         let hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
             request.machine == index && request.download_bytes >= 16 << 10
         });
+        if hangs_before_start {
+            machine.kill();
+            machine.start();
+            wait_for_condition("the restart", || machine.get_node().is_some()).await?;
+        }
         let count_incarnations = || get_statistics().get_count("node.incarnation");
-        cluster.start_machines(cluster.machines.len()).await?;
         let initial_count = count_incarnations();
         measure_writes(cluster, Target::AnyExcept(index), Duration::from_secs(60)).await?;
-        let machine = &cluster.machines[index];
         let (fence_count, shard_count) =
             (count_incarnations() - initial_count, machine.get_shard_count());
         hang.discard_messages();
-        require(fence_count == 1 && shard_count == 0, || {
-            format!("fence_count={fence_count} and shard_count={shard_count}, expected 1 and 0")
+        let expected_count = u64::from(!hangs_before_start);
+        require(fence_count == expected_count && shard_count == 0, || {
+            format!("fence_count={fence_count} and shard_count={shard_count}, expected {expected_count} and 0")
         })?;
         wait_for_condition("the return of a shard", || machine.get_shard_count() > 0).await
     })
@@ -312,6 +319,26 @@ pub async fn run_wake_beside_only_peer() -> Result<(), Failure> {
         process.pause_after(0);
         sleep(random::generate_duration(Duration::from_secs(1)..Duration::from_secs(3))).await;
         process.resume();
+        sleep(Duration::from_secs(5)).await;
+        require(cluster.machines[1].get_incarnation() == incarnation, || {
+            "the healthy node was fenced".to_owned()
+        })
+    })
+    .await
+}
+
+/// The same, but the first messages after the pause fail, as on connections that have timed out meanwhile.
+pub async fn run_wake_with_closed_connections() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 12, 12), async |cluster| {
+        let process =
+            cluster.machines[0].get_process().ok_or("node 0 has no process".to_owned())?.id;
+        let incarnation = cluster.machines[1].get_incarnation();
+        process.pause_after(0);
+        sleep(random::generate_duration(Duration::from_secs(1)..Duration::from_secs(4))).await;
+        let resets = cluster.network.interceptor.add_rule(Phase::Response, Effect::Hold, |_| true);
+        process.resume();
+        sleep(Duration::from_millis(20)).await;
+        resets.discard_messages();
         sleep(Duration::from_secs(5)).await;
         require(cluster.machines[1].get_incarnation() == incarnation, || {
             "the healthy node was fenced".to_owned()

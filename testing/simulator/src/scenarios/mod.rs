@@ -332,6 +332,8 @@ pub enum Scenario {
     HangingLargeRequests,
     /// A node that was fenced because its large downloads hang must not join again.
     HangingLargeDownloads,
+    /// A process whose large downloads hang from its start must not join.
+    RestartWithHangingLargeDownloads,
     /// One of two nodes pauses briefly, and then for good.
     PauseAfterShortPauses,
     /// PUTs take 150 ms, and heartbeats must stay at one a second.
@@ -374,6 +376,8 @@ pub enum Scenario {
     TakeoverBehindCheckpoints,
     /// The same for a node with as many pages as one of an earlier release. It fails, since they exceed the inherited limit.
     TakeoverFromOlderRelease,
+    /// No snapshot completes, and a node is killed after another one has drained.
+    TakeoverAfterMoves,
     /// The same while one database has most of the records.
     TakeoverWithUnevenBacklog,
     /// One row is overwritten with repetitive bytes, and no snapshot completes.
@@ -442,6 +446,10 @@ pub enum Scenario {
     SharedDelayBesideIdlePeers,
     /// One of two nodes wakes from a pause.
     WakeBesideOnlyPeer,
+    /// The same, and its first messages fail.
+    WakeWithClosedConnections,
+    /// A process stops for up to 450 ms at a time.
+    RepeatedPauses,
     /// One node is slow while the store refuses 3% of all requests.
     SlowNodeDuringLightThrottling,
     /// The same after throttling.
@@ -688,7 +696,10 @@ impl Scenario {
             Self::FaultOfOneKind => failure_rule::run_fault_of_one_kind().await,
             Self::SharedFaultOfOneKind => failure_rule::run_shared_fault_of_one_kind().await,
             Self::HangingPacedUploads => failure_rule::run_hanging_paced_uploads().await,
-            Self::HangingLargeDownloads => failure_rule::run_hanging_large_downloads().await,
+            Self::HangingLargeDownloads => failure_rule::run_hanging_large_downloads(false).await,
+            Self::RestartWithHangingLargeDownloads => {
+                failure_rule::run_hanging_large_downloads(true).await
+            }
             Self::HangingLargeRequests => failure_rule::run_hanging_large_requests().await,
             Self::HangingRequestedSnapshot => failure_rule::run_hanging_requested_snapshot().await,
             Self::PauseAfterShortPauses => failure_rule::run_pause_after_short_pauses().await,
@@ -717,10 +728,13 @@ impl Scenario {
             Self::BusySealer => congestion::run_busy_sealer().await,
             Self::DeletedLatestBatches => named_damage::run_deleted_log_end(Duration::ZERO).await,
             Self::TakeoverBehindCheckpoints => {
-                write_budget::run_takeover_behind_checkpoints(false).await
+                write_budget::run_takeover_behind_checkpoints(false, false).await
+            }
+            Self::TakeoverAfterMoves => {
+                write_budget::run_takeover_behind_checkpoints(false, true).await
             }
             Self::TakeoverFromOlderRelease => {
-                write_budget::run_takeover_behind_checkpoints(true).await
+                write_budget::run_takeover_behind_checkpoints(true, false).await
             }
             Self::TakeoverWithUnevenBacklog => {
                 write_budget::run_takeover_with_uneven_backlog().await
@@ -798,6 +812,10 @@ impl Scenario {
                 degradation::run_shared_delay_beside_idle_peers().await
             }
             Self::WakeBesideOnlyPeer => failure_rule::run_wake_beside_only_peer().await,
+            Self::WakeWithClosedConnections => {
+                failure_rule::run_wake_with_closed_connections().await
+            }
+            Self::RepeatedPauses => degradation::run_repeated_pauses().await,
             Self::StarvedNodeAfterStall => degradation::run_starved_node_after_stall().await,
             Self::VerySlowNodeAfterStall => degradation::run_very_slow_node_after_stall().await,
             Self::ReturnWithIdleLog => degradation::run_return_with_idle_log().await,

@@ -111,9 +111,13 @@ pub async fn run_drain_with_damaged_manifest(added_delay_ms: u64) -> Result<(), 
 
 /// No snapshot completes while one or both of two nodes fill their write budget, with random or repetitive
 /// rows. After a kill, the survivor must serve reads and small writes of all databases within 5 s.
-pub async fn run_takeover_behind_checkpoints(has_older_owner: bool) -> Result<(), Failure> {
+/// With `has_earlier_moves`, a third node with a full budget has drained before.
+pub async fn run_takeover_behind_checkpoints(
+    has_older_owner: bool,
+    has_earlier_moves: bool,
+) -> Result<(), Failure> {
     const TIMEOUT: Duration = Duration::from_secs(5);
-    let mut config = ClusterConfig::new(2, 16, 1);
+    let mut config = ClusterConfig::new(2 + usize::from(has_earlier_moves), 16, 1);
     config.node.max_backlog_bytes = 64 << 20;
     let (value, busy_machines) = random::choose_item(&[
         ("randomblob(30000)", 0..2),
@@ -121,7 +125,8 @@ pub async fn run_takeover_behind_checkpoints(has_older_owner: bool) -> Result<()
         ("printf('%-200000d', 1)", 0..2),
         ("printf('%-200000d', 1)", 1..2),
     ]);
-    let value = if has_older_owner { "printf('%-200000d', 1)" } else { value };
+    let value = if has_older_owner || has_earlier_moves { "printf('%-200000d', 1)" } else { value };
+    let busy_machines = if has_earlier_moves { 1..3 } else { busy_machines };
     run_script(config, async |cluster| {
         if has_older_owner {
             // An earlier release holds 7/8 of 64 MiB as pages, and this release holds 2/3 of 84 MiB.
@@ -139,6 +144,9 @@ pub async fn run_takeover_behind_checkpoints(has_older_owner: bool) -> Result<()
         let busy_names = names.iter().filter(|(_, owner)| busy_machines.contains(owner));
         join_all(busy_names.map(|(name, _)| fill_budget(name))).await;
 
+        if has_earlier_moves {
+            cluster.machines[2].shut_down().await;
+        }
         cluster.machines[1].kill();
         let use_database = async |name| {
             execute_sql(cluster, name, "SELECT count(*) FROM t").await?;

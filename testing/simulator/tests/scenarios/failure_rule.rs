@@ -28,6 +28,16 @@ fn node_whose_large_downloads_hang_is_fenced_only_once() {
 }
 
 #[test]
+fn process_whose_large_downloads_hang_takes_no_shard_after_a_restart() {
+    assert_seeds_pass(Scenario::RestartWithHangingLargeDownloads, 3);
+}
+
+#[test]
+fn node_whose_process_stops_again_and_again_is_drained() {
+    assert_seeds_pass(Scenario::RepeatedPauses, 6);
+}
+
+#[test]
 fn light_throttling_does_not_hide_a_slow_node() {
     assert_seeds_pass(Scenario::SlowNodeDuringLightThrottling, 2);
 }
@@ -50,6 +60,7 @@ fn shared_delay_does_not_drain_the_only_busy_node() {
 #[test]
 fn node_that_wakes_from_a_pause_does_not_fence_its_only_peer() {
     assert_seeds_pass(Scenario::WakeBesideOnlyPeer, 8);
+    assert_seeds_pass(Scenario::WakeWithClosedConnections, 8);
 }
 
 #[test]

@@ -944,6 +944,16 @@ fn takeover_from_a_full_node_of_an_older_release_waits_for_no_snapshot() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: moves use the inherited limit that a takeover needs")]
+fn takeover_after_moves_waits_for_no_snapshot() {
+    let failure_count = count_failures(Scenario::TakeoverAfterMoves, 2, "some databases of");
+    assert_eq!(
+        failure_count, 0,
+        "known issue: moves use the inherited limit that a takeover needs"
+    );
+}
+
+#[test]
 fn databases_serve_again_after_rare_zone_faults() {
     let experiment = Experiment { scenario: Scenario::RandomZoneFaults, mutation: None };
     let failures = [1727, 17706, 18342].map(|seed| experiment.run_seed(seed).failure);

@@ -9,14 +9,17 @@ pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The bounds of the time for which a node waits for a peer or a store request before it acts without it.
 pub(crate) const MIN_TIMEOUT: Duration = Duration::from_millis(600);
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+/// A stall or a backlog that lasts for this time is no longer transient.
+pub(crate) const LONG_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node that is late already can stall for much longer, and its takeover would load the next one.
 const TIMEOUT_PER_DELAY: u32 = 24;
 const ROUND_TRIP_COUNT: usize = 80;
 /// The last part of each timeout, in which the failure is confirmed.
 pub(crate) const CHECK_TIME: Duration = Duration::from_millis(300);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) enum PingResult {
+    #[default]
     Healthy,
     /// The member has found that it cannot do its work, whereas its peers can.
     Impaired,
@@ -49,28 +52,26 @@ impl Votes {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct FailureDetector {
     /// The newest is the first.
-    round_trips: VecDeque<Duration>,
-    last_reply_time: Duration,
-    /// The result of the latest ping that has one, and when that ping was sent.
-    last_result: (PingResult, Duration),
+    pub round_trips: VecDeque<Duration>,
+    /// A `PING_INTERVAL` for each ping that was sent since the last reply. So the watcher's own pause adds nothing.
+    pub silent_time: Duration,
+    /// Of the latest ping that the member's machine has answered.
+    last_result: PingResult,
+    pub is_checking: bool,
 }
 
 impl FailureDetector {
-    pub fn new(now: Duration) -> Self {
-        let last_result = (PingResult::Healthy, Duration::ZERO);
-        Self { round_trips: VecDeque::new(), last_reply_time: now, last_result }
-    }
-
-    pub fn record_ping(&mut self, result: PingResult, send_time: Duration, now: Duration) {
+    pub fn record_ping(&mut self, result: PingResult, round_trip: Duration) {
         if result.is_reply() {
             self.round_trips.truncate(ROUND_TRIP_COUNT - 1);
-            self.round_trips.push_front(now.saturating_sub(send_time));
-            self.last_reply_time = now;
+            self.round_trips.push_front(round_trip);
+            self.silent_time = Duration::ZERO;
         }
-        if send_time >= self.last_result.1 && self.last_result.0 != PingResult::Gone {
-            self.last_result = (result, send_time);
+        if result != PingResult::Unreachable && self.last_result != PingResult::Gone {
+            self.last_result = result;
         }
     }
 
@@ -82,39 +83,15 @@ impl FailureDetector {
         (MIN_TIMEOUT + round_trip * TIMEOUT_PER_DELAY).min(MAX_TIMEOUT)
     }
 
-    pub fn get_time_since_reply(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.last_reply_time)
-    }
-
     /// Returns what the recent pings show together.
-    pub fn get_state(&self, now: Duration) -> PingResult {
-        match self.last_result.0 {
-            result @ (PingResult::Gone | PingResult::Refused) => result,
-            _ if self.get_time_since_reply(now) + CHECK_TIME >= MIN_TIMEOUT => {
-                PingResult::Unreachable
-            }
-            PingResult::Unreachable => PingResult::Healthy,
-            result => result,
-        }
+    pub fn get_state(&self) -> PingResult {
+        let is_silent = self.last_result.is_reply() && self.silent_time + CHECK_TIME >= MIN_TIMEOUT;
+        if is_silent { PingResult::Unreachable } else { self.last_result }
     }
 
-    /// Returns whether half of the timeout has passed.
-    pub fn is_suspect(&self, now: Duration) -> bool {
-        let silent_time = 2 * self.get_time_since_reply(now);
-        silent_time >= MIN_TIMEOUT && silent_time >= self.get_timeout()
-    }
-
-    /// Returns whether the member refuses connections, or its timeout ends by `time`.
-    pub fn is_overdue(&self, time: Duration) -> bool {
-        self.last_result.0 == PingResult::Refused
-            || self.get_time_since_reply(time) >= self.get_timeout()
-    }
-
-    /// Returns whether the member has failed, after a poll that started at `start_time`.
-    pub fn is_confirmed(&self, votes: Votes, start_time: Duration, now: Duration) -> bool {
-        self.last_reply_time <= start_time
-            && self.is_overdue(now)
-            && votes.is_majority(votes.unreachable_count)
+    /// Returns whether the member refuses connections, or its timeout ends within `margin`.
+    pub fn is_overdue(&self, margin: Duration) -> bool {
+        self.last_result == PingResult::Refused || self.silent_time + margin >= self.get_timeout()
     }
 }
 
@@ -122,19 +99,10 @@ impl FailureDetector {
 mod tests {
     use super::*;
 
-    const HEALTHY: PingResult = PingResult::Healthy;
-    const MAJORITY: Votes =
-        Votes { voter_count: 3, reachable_count: 0, unreachable_count: 2, has_tie_breaker: false };
-
-    fn at(milliseconds: u64) -> Duration {
-        Duration::from_millis(milliseconds)
-    }
-
-    /// The last reply arrives at 10 s.
     fn create_detector(round_trip_ms: u64) -> FailureDetector {
-        let mut detector = FailureDetector::new(Duration::ZERO);
-        for time in (1000..=10_000).step_by(100) {
-            detector.record_ping(HEALTHY, at(time - round_trip_ms), at(time));
+        let mut detector = FailureDetector::default();
+        for _ in 0..100 {
+            detector.record_ping(PingResult::Healthy, Duration::from_millis(round_trip_ms));
         }
         detector
     }
@@ -142,44 +110,41 @@ mod tests {
     #[test]
     fn timeout_grows_with_the_round_trip_up_to_a_limit() {
         let timeouts = [0, 10, 50, 500].map(|round_trip| create_detector(round_trip).get_timeout());
-        assert_eq!(timeouts, [600, 840, 1800, 3000].map(at));
+        assert_eq!(timeouts, [600, 840, 1800, 3000].map(Duration::from_millis));
     }
 
     #[test]
     fn one_late_reply_does_not_change_the_timeout() {
         let mut detector = create_detector(0);
-        detector.record_ping(HEALTHY, at(10_000), at(10_250));
+        detector.record_ping(PingResult::Healthy, Duration::from_millis(250));
         assert_eq!(detector.get_timeout(), MIN_TIMEOUT);
     }
 
     #[test]
-    fn silent_member_fails_after_its_timeout_with_a_majority() {
-        let detector = create_detector(0);
-        assert_eq!(detector.get_state(at(10_299)), HEALTHY);
-        assert_eq!(detector.get_state(at(10_300)), PingResult::Unreachable);
-        assert!(!detector.is_confirmed(MAJORITY, at(10_300), at(10_599)));
-        let minority = Votes { unreachable_count: 1, ..MAJORITY };
-        assert!(!detector.is_confirmed(minority, at(10_300), at(10_600)));
-        assert!(detector.is_confirmed(MAJORITY, at(10_300), at(10_600)));
+    fn member_is_unreachable_after_three_pings_and_overdue_after_six() {
+        let results = [2, 3, 5, 6].map(|ping_count| {
+            let detector =
+                FailureDetector { silent_time: PING_INTERVAL * ping_count, ..create_detector(0) };
+            (detector.get_state() == PingResult::Unreachable, detector.is_overdue(Duration::ZERO))
+        });
+        assert_eq!(results, [(false, false), (true, false), (true, false), (true, true)]);
     }
 
     #[test]
-    fn reply_during_a_poll_overrides_its_votes() {
-        let mut detector = create_detector(0);
-        detector.record_ping(HEALTHY, at(10_100), at(10_400));
-        detector.record_ping(PingResult::Refused, at(10_400), at(10_410));
-        assert!(!detector.is_confirmed(MAJORITY, at(10_300), at(10_600)));
+    fn reply_ends_the_silence() {
+        let mut detector = FailureDetector { silent_time: MAX_TIMEOUT, ..create_detector(0) };
+        detector.record_ping(PingResult::Healthy, Duration::ZERO);
+        assert_eq!(detector.get_state(), PingResult::Healthy);
+        assert!(!detector.is_overdue(CHECK_TIME));
     }
 
     #[test]
-    fn refusal_needs_a_majority_but_no_timeout() {
+    fn refusal_is_overdue_at_once_and_outlasts_the_timeout_of_an_earlier_ping() {
         let mut detector = create_detector(0);
-        detector.record_ping(PingResult::Refused, at(10_100), at(10_101));
-        detector.record_ping(PingResult::Unreachable, at(10_050), at(10_102));
-        assert_eq!(detector.get_state(at(10_102)), PingResult::Refused);
-        let minority = Votes { unreachable_count: 1, ..MAJORITY };
-        assert!(!detector.is_confirmed(minority, at(10_102), at(10_104)));
-        assert!(detector.is_confirmed(MAJORITY, at(10_102), at(10_104)));
+        detector.record_ping(PingResult::Refused, Duration::ZERO);
+        detector.record_ping(PingResult::Unreachable, MAX_TIMEOUT);
+        assert_eq!(detector.get_state(), PingResult::Refused);
+        assert!(detector.is_overdue(Duration::ZERO));
     }
 
     #[test]

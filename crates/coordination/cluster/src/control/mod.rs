@@ -5,10 +5,8 @@ mod placement;
 mod tally;
 
 pub(crate) use detector::{
-    CHECK_TIME, FailureDetector, HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_TIMEOUT, PING_INTERVAL,
-    PingResult, Votes,
+    CHECK_TIME, FailureDetector, HEARTBEAT_INTERVAL, LONG_TIMEOUT, MAX_TIMEOUT, MIN_TIMEOUT,
+    PING_INTERVAL, PingResult, Votes,
 };
 pub use placement::{Placement, ShardLoad, ShardRequest, Usage};
-pub(crate) use tally::{
-    MIN_ROUND_DURATION, ROUND_COUNT, Tally, compute_backoff, compute_round_duration,
-};
+pub(crate) use tally::{MIN_ROUND_DURATION, ROUND_COUNT, Tally, compute_backoff};

@@ -24,7 +24,9 @@ const MAX_HEDGED_OPERATIONS: [usize; 2] = [32, 2];
 const HEDGE_INTERVAL: Duration = Duration::from_millis(40);
 const HEDGE_BURST_COUNT: u32 = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub enum Method {
     Get,
     Put,

@@ -19,6 +19,7 @@ const PACED_FACTOR: u32 = 3;
 pub const MIN_PROBE_BYTES: u64 = 4 << 10;
 /// Each size class is twice the previous one, from `MIN_PROBE_BYTES` up to 2 MiB.
 const SIZE_CLASS_COUNT: usize = 10;
+pub const MAX_PROBE_BYTES: u64 = MIN_PROBE_BYTES << (SIZE_CLASS_COUNT - 1);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Progress {
@@ -66,7 +67,7 @@ fn get_size_class(size: u64) -> usize {
 }
 
 fn limit_probe_size(size: u64) -> u64 {
-    size.clamp(MIN_PROBE_BYTES, MIN_PROBE_BYTES << (SIZE_CLASS_COUNT - 1))
+    size.clamp(MIN_PROBE_BYTES, MAX_PROBE_BYTES)
 }
 
 #[derive(Default)]

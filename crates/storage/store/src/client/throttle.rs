@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 /// The spacing if every request is refused.
-pub(super) const MAX_SPACING: Duration = Duration::from_millis(60);
+const MAX_SPACING: Duration = Duration::from_millis(60);
 const AVERAGING_COUNT: f64 = 32.0;
 /// It covers several requests of an idle node.
 const RETENTION_TIME: Duration = Duration::from_secs(3);

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use strum::{EnumCount, IntoEnumIterator};
 use tokio::sync::watch;
 
-use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, PACED_DOWNLOADS, Pacer, compute_chunk_bytes};
-pub use self::pacer::{Backlog, CompactionDemand};
+pub use self::pacer::{BASE_UPLOAD_RATE, Backlog, CompactionDemand};
+use self::pacer::{BURST_RATE, PACED_DOWNLOADS, Pacer, compute_chunk_bytes};
 use self::takeover_window::TakeoverWindow;
 use self::transfer_queue::{TransferPermit, TransferQueue};
 use crate::{Store, TrafficClass};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::TrafficClass::{self, Compaction, Deferrable, Move};
 
 /// The upload rate of an idle node, in bytes per second.
-pub(super) const BASE_UPLOAD_RATE: f64 = 1e6;
+pub const BASE_UPLOAD_RATE: f64 = 1e6;
 /// The excess over 1 is for compaction, and lets writes that wait for checkpoints raise the rate.
 const DEMAND_FACTOR: f64 = 1.25;
 /// At a `Backlog::pressure` of 1, the pace is this multiple of the recent demand. It thus follows a step in the load, or
