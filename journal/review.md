@@ -58,6 +58,16 @@ every node that claimed the shard, one after another. They are now reported as c
 run of each target found nothing. `sql` is slow, at 250 to 500 executions a second, because each input
 creates, commits to and deletes a database.
 
+### Under AddressSanitizer
+
+At `65daeae3`, `sql` ran for 30 minutes in two processes on two shared cores, with debug assertions and a shared corpus. Its **89,156 inputs found nothing**: no sanitizer report, panic or timeout.
+That follows an [earlier run](one-failure-rule.md) of 31,000. The seeds were the statements of 634 tests, and the inputs reached 74,600 edges.
+
+Rust was built by the nightly compiler with `-Zsanitizer=address` and libFuzzer's coverage passes. A wrapper in `CC` compiled `extension.c`, which includes SQLite, with Clang 19 and
+`-O1 -fsanitize=address,fuzzer-no-link`, so SQLite's branches guided the search too. Let that wrapper compile the unused copy in `libsqlite3-sys` with `-O0`, or it adds minutes to the build.
+
+This is weak evidence. Each process ran only 25 inputs a second, none above 703 bytes, and coverage was still growing. Leak detection was off.
+
 ## Bugs found by reading
 
 The fuzzer found none of these: each needs large or specific input. The method was to list every assertion
