@@ -238,6 +238,30 @@ async fn concurrent_pulls_of_a_busy_database_end_and_have_each_acknowledged_comm
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn padding_does_not_grow_with_the_replicas_of_a_busy_database() {
+    let (_cluster, client) =
+        start_cluster(configure_cluster(1).with_node_flag("--snapshot-period", "1h")).await;
+    insert_pages(&client, 100).await;
+    let [_, mut replica] = create_replicas();
+    pull_and_compare(&mut replica, &client).await;
+    let (mut replicas, mut random) = (vec![replica; 40], StdRng::seed_from_u64(1));
+    for index in (0..4).flat_map(|_| 0..40) {
+        let row_id = random.random_range(1..=8);
+        let sql = format!("UPDATE items SET value = randomblob(4000) WHERE rowid = {row_id}");
+        client.execute_sql("app", &[&sql]).await.unwrap();
+        let page_count = pull_and_compare(&mut replicas[index], &client).await;
+        assert!(page_count <= 16, "replica {index} got {page_count} pages, of which 9 can change");
+    }
+    for replica in &mut replicas {
+        let mut pull_count = 0;
+        while pull_and_compare(replica, &client).await > 0 {
+            pull_count += 1;
+            assert!(pull_count < 5, "the replica of an idle database still gets pages");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pull_after_an_interrupted_one_has_each_acknowledged_commit() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let [_, mut replica] = create_replicas();

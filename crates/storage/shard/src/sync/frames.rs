@@ -1,6 +1,7 @@
 //! The positions of libSQL's replicas, which count the frames that they have received in a generation.
 //!
-//! There is no WAL to count in. Each response is padded to commit at an even count that has no other meaning.
+//! There is no WAL to count in. Each response is padded to commit at an even count that stands for its state, or for an
+//! earlier one, from which the next response has some pages more than it needs.
 //!
 //! A client asks for frames until it gets none, which on a busy database would be never. So a *trailer* follows the
 //! commit: one uncommitted frame, which the client counts only until the end of its pull. A request at an odd count
@@ -21,6 +22,9 @@ const MAX_GENERATION_LAG: u32 = 1 << 16;
 const SUCCESSOR_COUNT: u64 = 16;
 /// A generation ends at twice the database's pages plus this many frames, which truncates each replica's WAL.
 const SURPLUS_FRAME_COUNT: u32 = 16_384;
+/// With this much padding, a response may end at an earlier state's count. Otherwise the padding of a busy database
+/// would grow with its replicas.
+const MAX_EXACT_PADDING_COUNT: u32 = 4;
 /// A lost request leaves its pull open. Beyond this number, a pull may get further frames before it ends.
 const MAX_OPEN_PULL_POSITIONS: usize = 4096;
 
@@ -103,7 +107,7 @@ pub(super) struct FramePositions {
     pub generation: Generation,
     /// The monotonic time before which the generation is never full, so that a distant replica can reach it.
     min_end_time: Duration,
-    /// The state of the replicas at each position. A position without one gets every page.
+    /// The earliest state of the replicas at each position. A position without one gets every page.
     targets: BTreeMap<FramePosition, Target>,
     /// For each of the two generations, a bit for each count at which a response has ever ended.
     used_counts: [Vec<u64>; 2],
@@ -165,15 +169,18 @@ impl FramePositions {
             return Err(SyncPlan::EndOfGeneration(start.generation));
         }
         let mut pages = list_pages(source_id);
+        let min_count = (start.frame_count + pages.get_count()).next_multiple_of(2);
         let is_available = |end: &FramePosition| match self.targets.get(end) {
-            Some(target) => target.transaction_id == version.transaction_id,
+            Some(target) if end.frame_count - min_count < MAX_EXACT_PADDING_COUNT => {
+                target.transaction_id == version.transaction_id
+            }
+            Some(target) => Some(target.transaction_id) > source_id,
             None => !self.is_used(*end),
         };
         let max_count = match start.is_after_trailer() || now < self.min_end_time {
             true => u32::MAX,
             false => version.page_count.saturating_mul(2).saturating_add(SURPLUS_FRAME_COUNT),
         };
-        let min_count = (start.frame_count + pages.get_count()).next_multiple_of(2);
         let ends = (min_count..=max_count).step_by(2);
         let mut ends = ends.map(|frame_count| FramePosition { frame_count, ..start });
         let Some(end) = ends.find(is_available) else { return Ok(None) };
@@ -184,9 +191,9 @@ impl FramePositions {
         if let Some(source) = self.targets.get_mut(&source) {
             source.replica_count = source.replica_count.saturating_sub(1);
         }
-        let replica_count =
-            self.targets.get(&end).map_or(1, |target| target.replica_count.saturating_add(1));
-        self.targets.insert(end, Target { transaction_id: version.transaction_id, replica_count });
+        let new_target = Target { transaction_id: version.transaction_id, replica_count: 0 };
+        let target = self.targets.entry(end).or_insert(new_target);
+        target.replica_count = target.replica_count.saturating_add(1);
         self.mark_as_used(end);
         pages.commit_before_trailer = Some(end);
         Ok(Some(pages))
