@@ -80,6 +80,8 @@ pub async fn run_reads_of_idle_databases() -> Result<(), Failure> {
 pub async fn run_usage_through_catalog() -> Result<(), Failure> {
     let change_config = |config: &mut NodeConfig| {
         config.max_idle_database_bytes = choose_item(&[0, 10_000, 32 << 20]);
+        // A request may then still be reading a block when a rewrite replaces it.
+        (config.memory_cache_bytes, config.disk_cache_bytes) = (0, 0);
         config.usage_period = Duration::from_millis(choose_item(&[300, 2000]));
     };
     let (cluster, names) = create_catalog(DATABASE_COUNT, change_config).await?;
