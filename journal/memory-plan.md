@@ -29,6 +29,17 @@ The plan is a static of the process, like the memory pressure. The pools of two 
 
 Above 60% of the bound, each reservation of SQL memory read `/proc/self/statm`. Under the application workload that was 4.5% of the node's time. A result below the limit now stands for 500 µs.
 
+## Huge pages up to 75%
+
+The nodes of the whole-fleet case have 60-70% of their bound. From 60% a node got no new huge pages, and each purge split some. Without any huge pages a commit takes 10-14% more CPU (321 and 327 µs against 283 and 298, in pairs).
+Both now begin at 75%, one step of growth below the memory pressure. The exact measurements and the purges of whole huge pages still begin at 60%.
+
+| One node with `--memory 2GB`, 70,000 databases and 7,500 commits/s for 55 s; both at the same time | From 60% | From 75% |
+|---|---|---|
+| Heap on huge pages at the end | 73% | 88% |
+| CPU per commit, µs | 361 | 353 |
+| Peak memory, MB | 1,395 | 1,401 |
+
 ## Idle threads after a burst
 
 The application workload's set-up runs 256 migrations at once. That left 299 threads, and 2.8 GB resident where the pools had 0.85 GB. In one run the node passed 80% of its bound, and an import failed.

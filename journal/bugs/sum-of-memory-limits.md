@@ -16,7 +16,7 @@ Half of that was never touched, and resident only as a part of a huge page. The 
 
 **Fix.** The resident size is the one total that includes everything.
 
-- From 60% of the bound, the process gets no new huge pages.
+- From 60% of the bound, and [now 75%](../memory-plan.md#huge-pages-up-to-75), the process gets no new huge pages.
 - From 80%, a slow job releases its thread's free memory whenever it waits or ends.
 - At 95%, SQL gets no memory, no thread starts, no connection is accepted, and no header buffer grows. Each of these reads the resident size itself, since a sample can be 50 ms and one purge old.
 

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::mem::replace;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,13 +26,15 @@ const PURGE_DELAY_MS: i64 = 60_000;
 const NEVER_PURGE_IMMEDIATELY_KIB: i64 = 1 << 30;
 /// Below this percentage of its memory bound, a node keeps its freed memory.
 const MIN_PURGED_PERCENT: u64 = 40;
-/// The most freed memory that a node above `MAX_HUGE_PAGE_PERCENT` keeps. A smaller node would purge
+/// Above this percentage, a node keeps at most `MAX_GROWTH_BYTES` of freed memory. A smaller node would purge
 /// what its next commits need again.
+const LARGE_PERCENT: u64 = 60;
 const MAX_GROWTH_BYTES: u64 = 128 << 20;
 /// Without growth, memory that was freed since the last purge is returned after this time.
 const PURGE_PERIOD: Duration = Duration::from_secs(20);
-/// Above this percentage, the process gets no new huge pages, and a purge splits them, which slows its memory.
-const MAX_HUGE_PAGE_PERCENT: u64 = 60;
+/// Above this percentage, the process gets no new huge pages, and a purge splits them. Without them a commit
+/// takes an eighth more time, so it is only `MAX_GROWTH_BYTES` below the memory pressure (`journal/memory-plan.md`).
+const MAX_HUGE_PAGE_PERCENT: u64 = 75;
 const EXHAUSTED_PERCENT: u64 = 95;
 /// A core faults in a few MB in this time. A measurement for each reservation took 5% of a node's time.
 const MEASUREMENT_LIFETIME_US: u64 = 500;
@@ -55,7 +58,7 @@ pub fn configure_allocator() {
 struct ResidentMemory {
     statistics: Arc<File>,
     max_bytes: u64,
-    /// Whether the last sample was above `MAX_HUGE_PAGE_PERCENT`. A smaller process saves the system calls.
+    /// Whether the last sample was above `LARGE_PERCENT`. A smaller process saves the system calls.
     is_large: Arc<AtomicBool>,
     start_time: Instant,
     /// The microseconds since `start_time` until which the last measurement below `EXHAUSTED_PERCENT` applies.
@@ -102,20 +105,25 @@ pub fn start_memory_monitor(max_bytes: u64) -> anyhow::Result<()> {
     let allows_huge_pages = rustix::thread::transparent_huge_pages_are_disabled() == Ok(false);
     let monitor_memory = move || {
         let (mut purge_time, mut purged_bytes) = (Instant::now(), 0);
+        let mut has_avoided_huge_pages = false;
         loop {
             std::thread::sleep(CHECK_PERIOD);
             let Ok(mut resident_bytes) = read_resident_bytes(&statistics) else { continue };
             let percent = resident_bytes * 100 / max_bytes;
-            let is_large = percent >= MAX_HUGE_PAGE_PERCENT;
-            if was_large.swap(is_large, Relaxed) != is_large && allows_huge_pages {
+            let is_large = percent >= LARGE_PERCENT;
+            was_large.store(is_large, Relaxed);
+            let avoids_huge_pages = percent >= MAX_HUGE_PAGE_PERCENT;
+            if replace(&mut has_avoided_huge_pages, avoids_huge_pages) != avoids_huge_pages
+                && allows_huge_pages
+            {
                 // They make the unused parts of each thread's pages resident, which doubles its memory.
-                _ = rustix::thread::disable_transparent_huge_pages(is_large);
+                _ = rustix::thread::disable_transparent_huge_pages(avoids_huge_pages);
             }
             let is_due = (is_large && resident_bytes > purged_bytes + MAX_GROWTH_BYTES)
                 || purge_time.elapsed() > PURGE_PERIOD
                 || MemoryPressure::from_usage(resident_bytes, max_bytes) > MemoryPressure::Normal;
             if is_due && percent >= MIN_PURGED_PERCENT {
-                purge_memory(is_large);
+                purge_memory(avoids_huge_pages);
                 resident_bytes = read_resident_bytes(&statistics).unwrap_or(resident_bytes);
                 (purge_time, purged_bytes) = (Instant::now(), resident_bytes);
             }
