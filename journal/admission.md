@@ -137,6 +137,24 @@ fallback check therefore waits 15 s, and `0s` now also turns off the pacing of a
 
 So the delay is a flag. It is on by default, because without it a node can lose most of its throughput just above its capacity.
 
+## Overlapping requests of a light database
+
+One run had suggested that the scheduler with a queue for each slot raised the light commits' p99 from 55 to 84 ms. That was noise: two copies of one build, at the same time, had 59 and 83 ms.
+But their samples showed the cause of the single slow seconds. After the first second, nearly every light request over 100 ms had another request of its database in progress. That made the database busy,
+and its job waited 200-290 ms among those of the heavy ones. `overload` as above, for 32 s at 14,000 commits/s; three runs, with the variants of a group at the same time on a contended host; ms:
+
+| An overlapping job has low priority | Overlapping light requests, p90 | Other light requests, p50 | All in the first second, p50 |
+|---|---|---|---|
+| Always | 372; 192; 264 | 16; 13; 15 | 28; 19; 26 |
+| After two, since a job last ran alone | 66; 36; 100 | 23; 16; 20 | 56; 45; 113 |
+| After four (`461c4a2c`) | 195; 35; 67 | 29; 19; 24 | 120; 49; 88 |
+| Always, in a second group | 158; 195; 211 | 12; 13; 14 | 13; 12; 12 |
+| **If another overlapped within 750 ms** | 22; 30; 43 | 14; 15; 15 | 26; 16; 13 |
+| Also: no job bypasses the queue while the pool's mean delay is over 2 ms | 27; 29; 40 | 14; 15; 15 | 19; 12; 12 |
+
+The counts failed because a heavy database also runs a job alone now and then, and so got several more. The last row gained nothing, and was not kept.
+The light commits' p99 stayed at 70-180 ms, since the first 200 ms of an overload and the host's pauses set it. A light database's third parallel request still has low priority.
+
 ## Known limits
 
 - Clients that open connections without a limit get no backpressure, and neither do WebSockets.

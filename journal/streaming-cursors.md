@@ -32,4 +32,5 @@ In one run beside the stalled readers, three forwarded pipelines of 10 MB took 5
 
 **WebSocket.** Each `fetch_cursor` with a database's token asked the owner with `Describe`, which waits for a store request. A small cursor took 22.9 ms and 295 µs, where `execute` took 11.6 ms and 151 µs.
 With the rule of the later chunks it took 14.3 ms and 170 µs, but a replaced owner then accepted a revoked token for 200 ms, which 0.4.2 did not. So each such fetch waits for a store request again.
+A fetch needs only a check that began after its arrival, though, and clients send fetches without waiting. So those now share one, and outside a transaction that of `open_cursor`.
 The admin token cannot be revoked, and its fetches do not wait.

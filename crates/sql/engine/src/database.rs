@@ -77,8 +77,8 @@ pub(crate) struct Database {
     pub cancellation_signal: Notify,
     pub streams: Mutex<StreamTable>,
     pub request_count: Counter,
-    /// The jobs that have started beside another request since one last started alone.
-    pub overlapping_job_count: AtomicUsize,
+    /// The monotonic time until which the database is busy, in milliseconds.
+    pub busy_end_time_ms: AtomicU64,
     pub transaction_count: Counter,
     /// Its one permit is the write lock.
     pub writer_queue: Arc<Queue>,
@@ -120,7 +120,7 @@ impl Database {
             page_wait_count: Counter::default(),
             miss_signal: Notify::new(),
             request_count: Counter::default(),
-            overlapping_job_count: AtomicUsize::new(0),
+            busy_end_time_ms: AtomicU64::new(0),
             transaction_count: Counter::default(),
         }
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use flotilla_sqlite::Reservation;
 
+use self::policy::INTERVAL;
 use self::queue::ClockPause;
 pub(crate) use self::queue::{BacklogCounters, Permit, Queue};
 use crate::database::{CounterGuard, Database};
@@ -19,9 +20,6 @@ use crate::job::Job;
 use crate::refusal::may_have_baton;
 use crate::stream::{Stream, Transaction};
 use crate::{Access, Engine, ErrorCode, SqlError, VolumeId};
-
-/// A light database also gets requests at the same time, as from parallel queries of one page.
-const MAX_OVERLAPPING_JOB_COUNT: usize = 4;
 
 /// What a request holds from its admission to its end.
 #[derive(Default)]
@@ -37,13 +35,15 @@ pub struct PageWait {
 }
 
 impl Database {
-    /// Returns whether the database is busy: it has had several requests at a time for many jobs.
+    /// Returns whether the database is busy: this job starts beside another request, and so did one within `INTERVAL`.
+    /// A single overlap happens to light databases too.
     pub(crate) fn record_job_start(&self) -> bool {
         if self.request_count.get_value() <= 1 {
-            self.overlapping_job_count.store(0, Relaxed);
             return false;
         }
-        self.overlapping_job_count.fetch_add(1, Relaxed) >= MAX_OVERLAPPING_JOB_COUNT
+        let now = self.runtime.get_monotonic_time();
+        let end_time_ms = self.busy_end_time_ms.swap((now + INTERVAL).as_millis() as u64, Relaxed);
+        now < Duration::from_millis(end_time_ms)
     }
 }
 

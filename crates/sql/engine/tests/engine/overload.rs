@@ -206,12 +206,13 @@ fn overloaded_node_refuses_the_busiest_databases_first() {
 fn only_new_requests_of_busy_databases_have_low_priority() {
     let client = Client::with_table();
     let get_count = || client.platform.low_priority_job_count.load(Relaxed);
-    // The first jobs of each series of overlapping requests keep their priority.
+    // The first overlap after a pause keeps its priority.
     for initial_count in [0, 2] {
+        client.platform.advance_clock(Duration::from_secs(1));
         let mut transaction = client.open_stream();
         transaction.execute("BEGIN IMMEDIATE");
         let waiting_writer = client.start(build_requests(&[INSERT]));
-        for added_count in [0, 0, 0, 0, 1, 2] {
+        for added_count in [0, 1, 2] {
             assert_eq!(count_refusals(vec![start_query(&client)]), 0);
             assert_eq!(get_count(), initial_count + added_count);
         }
