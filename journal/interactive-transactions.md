@@ -98,3 +98,6 @@ On idle cores, one run of `bench/dependent_transactions.py` had 92.7 a second, a
 Its commit p99 was once 17.8 ms against the standard workload's 13.3. Locks were not the cause: the busiest database has the same p99 as the least busy, and reads rise with commits.
 The set-up writes 180 pages for each database, and leaves over 400 MB of backlog. On one node of four cores with 2,000 databases, a run that began within 6 s of the set-up had a p99 of 524 ms in its first two seconds and 17.6 ms after five.
 One that began about 24 s after it had 14.0 ms, against 13.3 ms for the standard workload. That is one run each, of two builds, and the first was profiled.
+
+With 10,000 databases for each node it was once 21.6 ms against 17.6, in separate runs on a host with steal. The two workloads then ran at the same time for 60 s, each on one node of four cores: 19.5 ms against 18.7, with floors
+of 15.4 and 14.8. In the two quiet periods of 10 s they had 13.8 against 13.5 ms, and 14.6 against 15.0. In another run, execution had the largest excess in only 6% of the slowest commits, and the store or the generator in 78%.

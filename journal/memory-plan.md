@@ -34,11 +34,11 @@ Above 60% of the bound, each reservation of SQL memory read `/proc/self/statm`. 
 The nodes of the whole-fleet case have 60-70% of their bound. From 60% a node got no new huge pages, and each purge split some. Without any huge pages a commit takes 10-14% more CPU (321 and 327 µs against 283 and 298, in pairs).
 Both now begin at 75%, one step of growth below the memory pressure. The exact measurements and the purges of whole huge pages still begin at 60%.
 
-| One node with `--memory 2GB`, 70,000 databases and 7,500 commits/s for 55 s; both at the same time | From 60% | From 75% |
+| One node with `--memory 2GB`, 70,000 databases and 7,500 commits/s for 55 s; two runs of both at the same time | From 60% | From 75% |
 |---|---|---|
-| Heap on huge pages at the end | 73% | 88% |
-| CPU per commit, µs | 361 | 353 |
-| Peak memory, MB | 1,395 | 1,401 |
+| Heap on huge pages at the end | 73%; 69% | 88%; 92% |
+| CPU per commit, µs | 361; 355 | 353; 345 |
+| Peak memory, MB | 1,395; 1,397 | 1,401; 1,395 |
 
 ## Idle threads after a burst
 

@@ -76,6 +76,43 @@ Each of these is within the noise by itself. Together with the prefetch, on an i
 `release` still unwinds: aborting gains about 3% and no build time, and the simulator would need a profile of its own. Of the binary's calls to known functions, 42% go through the
 global offset table. Letting the linker relax them needs an unstable flag, and was not tried.
 
+## Stock clients
+
+A mock server showed what the clients send. `@libsql/client` sends a pipeline in one piece, and took the short path. But `@tursodatabase/serverless` and `flotilla_db` send each statement as a cursor,
+for which the node built a hyper connection and passed the router. So did any body that arrived after its headers. Cursors, session URLs and bodies of up to 16 KiB that follow within 10 ms now bypass both.
+WebSocket fetches [share a check of their token](streaming-cursors.md).
+
+The example `measure_interfaces`: three nodes on 12 cores with its client, a token for each database, 192 requests in flight, two of three forwarded. Each build ran once, so compare with the pipeline of the same column.
+Cells have µs of node CPU, and the p50 in ms, before (`65daeae3`) and after. A WebSocket's handshake counts once for 20 requests.
+
+| | Read | Commit of 4 KB | Read with TLS | Commit with TLS |
+|---|---|---|---|---|
+| Pipeline | 100, 8.9; 114, 9.3 | 154, 10.1; 145, 9.8 | 130, 9.5; 121, 9.2 | 163, 10.2; 173, 10.6 |
+| With the body in its own write | 106, 9.1; 123, 9.2 | 159, 10.2; 144, 9.9 | 136, 9.5; 123, 9.2 | 177, 10.4; 171, 10.4 |
+| Cursor | 135, 9.1; 122, 9.2 | 175, 10.3; 152, 10.1 | 159, 9.7; 130, 9.3 | 195, 10.6; 176, 10.3 |
+| WebSocket | 160, 9.3; 165, 9.4 | 199, 10.2; 187, 10.2 | 185, 9.9; 167, 9.5 | 216, 10.7; 221, 11.0 |
+| WebSocket cursor | 321, 18.6; 223, 10.1 | 360, 19.2; 247, 11.1 | 370, 19.4; 229, 10.1 | 412, 20.0; 287, 11.6 |
+
+A cursor cost 21-35 µs more than a pipeline, and now 3-9. A split body cost 5-14 more, and now at most 9, which is near the noise. A WebSocket still costs about 45 µs more, with two writes for its three responses.
+Holding back the response to `open_stream` would save one, but a client may wait for it while its statement waits for a lock.
+
+## The peer hop
+
+The guess was that the hop explains why a commit of the whole fleet cost 600 µs, and one of a single node 217. It does not. Percent of the nodes' samples at `65daeae3`, with call graphs, one run each beside a busy machine:
+
+| | Three unpinned nodes, 18,000 commits/s, 386 µs | One node with a quarter of the fleet's load, 257 µs |
+|---|---|---|
+| The SQL job, with the commit | 31 | 36 |
+| Of that, compiling statements; diffs and their compression | 2.8; 4.4 | 4.5; 5.1 |
+| Decoding JSON | 3.2 | 3.0 |
+| Writes to clients | 6.6 | 6.0 |
+| The hop: writes; reads without `recv`; calls and dispatch | 3.5; 1.3; about 3 | |
+| Background and cache disk threads | 16 | 23 |
+| Log thread | 6.9 | 6.1 |
+
+With its part of `recv`, the hop has about 9%, or 50 µs of a forwarded commit. The SQL job is the same code in both columns, and took 120 µs against 92. So most of the difference is that all code is slower
+on shared, busy cores. Apart from copies, LZ4 and the kernel, no function has over 1%. Only the [compiler](cpu-per-commit.md) and [huge pages](memory-plan.md#huge-pages-up-to-75) act on all of it.
+
 ## What stands in the way
 
 | Target | Measured | Obstacle |
