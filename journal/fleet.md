@@ -189,3 +189,10 @@ A first attempt had pointed all nodes at one process of each store, which ran ou
 - At that moment one survivor lost 5 of its 8 cores to its host. Its log then took 2-3 s against its peers' 30-100 ms, **and it kept its shards**. Its write budget filled, and 7% of all commits failed until the run ended 45 s later.
   It was also the first sealer of the two late logs.
 - The other nine survivors had a third of their cores idle.
+
+**Second run**, on other machines, with [the one comparison for stalled and slow nodes](one-failure-rule.md). The steady p50 was 20 ms, and the p99 38-68 ms in each 5 s.
+
+- The failures were confirmed after 0.9 s, and the logs sealed after 2.5-3.3 s. Nine survivors served their new databases after 2.8 s at first, and eight of them 90% after 4.0-4.7 s.
+- Again one survivor lost cores as soon as it needed more, 2.7 of 8. It was drained after 8.5 s, and the cluster's p99 was back under 0.2 s after 12 s. Until then it refused about 23,000 commits to its busiest databases.
+- One node sealed four of the five logs, in 1.8-2.4 s, where single seals had taken 0.8-1.8 s. Its delay of 60 ms for each running seal is shorter than the 130 ms by which the other watchers noticed later.
+  A longer delay would gain at most 0.7 s here, and cost a small cluster as much as it waits, so it was not changed.
