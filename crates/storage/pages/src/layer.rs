@@ -95,9 +95,7 @@ pub(crate) fn list_page_layers(
 }
 
 impl Layer {
-    #[cfg(test)]
-    pub(crate) fn open_detached(reference: LayerRef) -> Arc<Self> {
-        let pack = PackReference::new(&Pack::new(ShardId(0), reference.pack, 0));
+    fn new(reference: LayerRef, pack: PackReference, page_store: Weak<PageStore>) -> Arc<Self> {
         Arc::new(Self {
             reference,
             pack,
@@ -105,8 +103,14 @@ impl Layer {
             initial_load: OnceCell::new(),
             index_lock: ().into(),
             is_retained: false.into(),
-            page_store: Weak::new(),
+            page_store,
         })
+    }
+
+    #[cfg(test)]
+    pub(crate) fn open_detached(reference: LayerRef) -> Arc<Self> {
+        let pack = PackReference::new(&Pack::new(ShardId(0), reference.pack, 0));
+        Self::new(reference, pack, Weak::new())
     }
 
     pub(crate) fn get_position(&self) -> PackPosition {
@@ -182,16 +186,7 @@ impl PackSet {
         (self.page_store.open_layers.lock().entry(position))
             .or_insert(OpenLayer { length, count: 0 })
             .count += 1;
-        let page_store = Arc::downgrade(&self.page_store);
-        Arc::new(Layer {
-            reference,
-            pack,
-            page_filter: PageFilter::new(),
-            initial_load: OnceCell::new(),
-            index_lock: ().into(),
-            is_retained: false.into(),
-            page_store,
-        })
+        Layer::new(reference, pack, Arc::downgrade(&self.page_store))
     }
 
     /// Keeps the packs of `layers`, which record `sequence` refers to, until it is in a snapshot.

@@ -309,23 +309,25 @@ impl Shard {
         change: Change,
         receipt: Option<Receipt>,
     ) {
-        let lsn = self.log_record(state, name, database_id, change, receipt);
+        let record = Record { receipt, ..self.create_record(name, database_id, change) };
+        let lsn = self.log_record(state, record);
         if let Ok(database) = state.get_database(name, database_id) {
             database.metadata_lsn = lsn;
         }
     }
 
-    /// Unlike after `log_change`, the database's requests do not wait for the record.
-    pub(crate) fn log_record(
+    pub(crate) fn create_record(
         &self,
-        state: &mut ShardState,
         name: &DatabaseName,
-        database_id: DatabaseId,
+        id: DatabaseId,
         change: Change,
-        receipt: Option<Receipt>,
-    ) -> Lsn {
+    ) -> Record {
         let unix_time_ms = self.context.get_unix_time_ms();
-        let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
+        Record { name: name.clone(), database_id: id, unix_time_ms, change, receipt: None }
+    }
+
+    /// Unlike after `log_change`, the database's requests do not wait for the record.
+    pub(crate) fn log_record(&self, state: &mut ShardState, record: Record) -> Lsn {
         let bytes = record.encode();
         (state.contents.apply_record(&self.packs, record, bytes.len(), None))
             .expect("the change was validated under the same lock");

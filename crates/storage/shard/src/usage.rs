@@ -118,7 +118,7 @@ impl Shard {
 
     pub(crate) fn log_database_usage(&self, state: &mut ShardState, id: DatabaseId) {
         let Some((name, totals)) = state.unlogged_usage.totals.0.remove(&id) else { return };
-        self.log_record(state, &name, id, Change::Usage { totals }, None);
+        self.log_record(state, self.create_record(&name, id, Change::Usage { totals }));
     }
 }
 

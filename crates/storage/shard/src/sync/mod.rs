@@ -290,7 +290,10 @@ impl Shard {
     ) -> Result<Generation, ShardError> {
         let previous = Generation(state.get_database(name, id)?.metadata.sync_generation);
         let generation = previous.choose_successor(self.context.runtime.generate_random_u64());
-        self.log_record(state, name, id, Change::Sync { generation: generation.0 }, None);
+        self.log_record(
+            state,
+            self.create_record(name, id, Change::Sync { generation: generation.0 }),
+        );
         let database = state.get_database(name, id)?;
         let transaction_id = database.get_logged_version().transaction_id;
         let min_end_time =
