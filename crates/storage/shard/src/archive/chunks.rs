@@ -138,12 +138,16 @@ impl Archiver {
                 return;
             };
             if sequence < last_sequence {
+                let checkpoint = shard.get_manifest().checkpoint;
                 self.context.log.wait_until_buffered(last_lsn).await;
                 let _permit = self.chunk_permits.acquire().await;
                 if let Err(error) =
                     self.write_records(shard, archive, &mut sequence, last_sequence).await
                 {
-                    tracing::warn!(shard = %shard.id, %error, "cannot archive a record");
+                    // After a snapshot the log lacks records by design, and the error would report damage.
+                    if shard.get_manifest().checkpoint == checkpoint {
+                        tracing::warn!(shard = %shard.id, %error, "cannot archive a record");
+                    }
                     continue;
                 }
             }
