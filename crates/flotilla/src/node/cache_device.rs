@@ -20,12 +20,15 @@ const SUSPENSION_DELAY: Duration = Duration::from_millis(1);
 /// Reads what the kernel has cached directly, and leaves any call that may block to `DiskThreads`.
 pub struct CacheFile {
     file: Arc<File>,
+    /// The kernel serializes the writes to a file, and its waiters spin.
+    write_lock: Arc<Mutex<()>>,
     threads: DiskThreads,
 }
 
 impl CacheFile {
     pub fn new(file: File) -> io::Result<Self> {
-        Ok(Self { file: file.into(), threads: DiskThreads::start("cache-disk")? })
+        let threads = DiskThreads::start("cache-disk")?;
+        Ok(Self { file: file.into(), write_lock: Arc::default(), threads })
     }
 }
 
@@ -42,8 +45,11 @@ impl CacheDevice for CacheFile {
     }
 
     fn write_extents(&self, bytes: Vec<u8>, extents: Vec<Extent>) -> io::Result<()> {
-        let (file, timeout) = (self.file.clone(), compute_timeout(bytes.len()));
-        self.threads.run_call(timeout, move || file.write_extents(bytes, extents))
+        let (file, write_lock) = (self.file.clone(), self.write_lock.clone());
+        self.threads.run_call(compute_timeout(bytes.len()), move || {
+            let _guard = write_lock.lock();
+            file.write_extents(bytes, extents)
+        })
     }
 }
 
