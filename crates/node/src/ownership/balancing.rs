@@ -139,6 +139,8 @@ impl Balancer {
     }
 
     async fn balance_shards(self: Arc<Self>) {
+        // The last time at which load alone gave no reason for a move.
+        let mut even_load_time = self.runtime.get_monotonic_time();
         loop {
             self.runtime.sleep_with_jitter(ROUND_INTERVAL).await;
             let own = self.compute_usage(&self.list_shard_loads());
@@ -151,6 +153,9 @@ impl Balancer {
             let (placement, seed) =
                 (self.create_placement(&[own]), self.runtime.generate_random_u64());
             metrics::gauge!("flotilla_excess_cost").set(placement.get_excess_cost(&own));
+            if !placement.has_imbalance() || !placement.has_even_counts() {
+                even_load_time = self.runtime.get_monotonic_time();
+            }
             let receiver = placement.find_receiver(&own, seed);
             if let Some(receiver) = receiver.and_then(|receiver| self.cluster.get_member(receiver))
             {
@@ -169,8 +174,14 @@ impl Balancer {
                     .get_member(donor)
                     .is_some_and(|donor| is_recent(&donor.get_state_time()))
             };
-            let requests = placement.plan_requests(&own, is_fresh, seed).into_iter();
-            let calls = requests.map(|(donor, request)| self.request_shards(donor, request));
+            let mut requests = placement.plan_requests(&own, is_fresh, seed);
+            // The members' loads are of different moments, so a step in all of them looks like an imbalance until
+            // the figures from before it are no longer recent.
+            if placement.has_even_counts() && is_recent(&even_load_time) {
+                requests.retain(|(_, request)| request.is_relief);
+            }
+            let calls =
+                requests.into_iter().map(|(donor, request)| self.request_shards(donor, request));
             self.is_filling.store(calls.len() > 0, Ordering::Relaxed);
             let counts = join_all(calls).await;
             if !counts.is_empty() && counts.iter().all(Option::is_none) {

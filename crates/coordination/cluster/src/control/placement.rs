@@ -52,7 +52,7 @@ pub struct ShardRequest {
     /// The donor adds no shard once it has selected this much load.
     max_load: f64,
     /// It is for `select_relief`, which has its own limits.
-    is_relief: bool,
+    pub is_relief: bool,
 }
 
 /// The members that take shards, as one node sees them.
@@ -103,6 +103,21 @@ impl Placement {
 
     fn get_fair_load(&self) -> f64 {
         (self.fair_cost - self.fair_shard_count * self.shard_cost).max(0.0)
+    }
+
+    /// Returns whether each member has about its share of the shards, so that only load can cause a move.
+    pub fn has_even_counts(&self) -> bool {
+        let max_difference = COUNT_TOLERANCE * self.fair_shard_count;
+        (self.members.iter()).all(|usage| {
+            (f64::from(usage.shard_count) - self.fair_shard_count).abs() <= max_difference.max(1.0)
+        })
+    }
+
+    /// Returns whether the cost of some member differs from its share by more than its tolerance.
+    pub fn has_imbalance(&self) -> bool {
+        self.members
+            .iter()
+            .any(|usage| self.get_excess_cost(usage).abs() >= self.get_tolerance(usage))
     }
 
     /// Returns by how much the member's cost may differ from its share.
