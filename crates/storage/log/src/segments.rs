@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_format::keys::{
     format_blob_keys, format_node_key, format_segment_key, format_slot_key,
 };
@@ -14,16 +15,19 @@ use flotilla_format::{
     BlobRef, IncarnationId, LogEntry, Lsn, NodeRecord, Payload, SegmentRef, Sequence, ShardId,
     Slot, encode_segments,
 };
-use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_runtime::{CancellationToken, Pool};
 use flotilla_store::{Store, SwapOutcome, TrafficClass, Versioned};
-use futures::future::{OptionFuture, join, join_all, select};
+use futures::future::{OptionFuture, join, select};
+use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::Log;
 use crate::history::HistoryWriter;
 
 /// Segments of this size are uploaded and read in parallel.
 const SEGMENT_BYTES: usize = 4 << 20;
+/// With so many, half of the time of all but the last is that of two uploads, even if they ran one after another.
+const MIN_HEDGED_SEGMENT_COUNT: usize = 5;
 /// A segment is written once one of these is reached.
 const MAX_DEFERRED_PERIOD_COUNT: u32 = 7;
 const MIN_SEGMENT_SLOT_COUNT: u64 = 16;
@@ -84,16 +88,41 @@ pub(crate) async fn write_segments(
     register_segment: impl Fn(u64),
 ) -> Vec<SegmentRef> {
     let runtime = store.get_runtime();
-    let uploads = encode_segments(entries, segment_bytes).map(|(bytes, index_length)| {
-        let segment = SegmentRef { id: runtime.generate_random_u64(), index_length };
-        register_segment(segment.id);
-        let store = store.clone();
+    let (start_time, completion) = (runtime.get_monotonic_time(), CancellationToken::new());
+    let start_upload = |id: u64, bytes: Bytes| {
+        let (store, completion) = (store.clone(), completion.clone());
         runtime.run_on(Pool::Background, async move {
-            store.put(&format_segment_key(incarnation, segment.id), bytes).await;
-            segment
+            let key = format_segment_key(incarnation, id);
+            completion.run_until_cancelled(store.put(&key, bytes)).await;
+            id
         })
-    });
-    join_all(uploads).await
+    };
+    let (mut segments, mut pending_bodies) = (Vec::new(), BTreeMap::new());
+    let mut uploads = FuturesUnordered::new();
+    for (bytes, index_length) in encode_segments(entries, segment_bytes) {
+        let id = runtime.generate_random_u64();
+        register_segment(id);
+        segments.push(SegmentRef { id, index_length });
+        pending_bodies.insert(id, bytes.clone());
+        uploads.push(start_upload(id, bytes));
+    }
+    while pending_bodies.len() > 1
+        && let Some(id) = uploads.next().await
+    {
+        pending_bodies.remove(&id);
+    }
+    // The store's client repeats a large upload only after seconds, in which a busy log reaches its limit. Here the
+    // other uploads show how long one takes on this link.
+    let timeout = runtime.get_elapsed_time(start_time) / 2;
+    if segments.len() >= MIN_HEDGED_SEGMENT_COUNT
+        && runtime.run_with_timeout(timeout, uploads.next()).await.is_none()
+    {
+        metrics::counter!("flotilla_store_hedges_total").increment(1);
+        uploads.extend(pending_bodies.into_iter().map(|(id, bytes)| start_upload(id, bytes)));
+    }
+    uploads.next().await;
+    completion.cancel();
+    segments
 }
 
 impl Log {
