@@ -6,7 +6,7 @@ use std::time::Duration;
 use flotilla_format::keys::format_node_key;
 use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, StoredFormat};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{ObjectError, Store, SwapOutcome, Versioned};
+use flotilla_store::{ObjectError, Store, SwapOutcome, TrafficClass, Versioned};
 use futures::future::join;
 
 use crate::heartbeat::read_durable_lsn;
@@ -15,7 +15,7 @@ use crate::recovery::{Recovery, recover_entries};
 use crate::resolution::{ClosedLog, close_log};
 use crate::segments::write_segments;
 
-/// Smaller than other segments, because a takeover waits for their upload. More uploads at once would delay the log.
+/// Smaller than other segments, because a takeover waits for their upload.
 const LAST_SEGMENT_BYTES: usize = 2 << 20;
 /// The heartbeat matters only after outside damage, so a seal continues without it.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,9 +68,11 @@ pub async fn seal_log(
     let Recovery { entries, damaged_slot } =
         recover_entries(target, slots, &record, heartbeat_lsn.unwrap_or_default());
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
-    let segments =
-        [record.segments, write_segments(store, target, entries, LAST_SEGMENT_BYTES, drop).await]
-            .concat();
+    // At the link's rate, the upload would delay the commits of the sealer, which has none once it seals itself.
+    let class = if writer == target { TrafficClass::Recovery } else { TrafficClass::Awaited };
+    let segment_store = &store.with_class(class).with_fairness_key(target.0);
+    let last_segments = write_segments(segment_store, target, entries, LAST_SEGMENT_BYTES, drop);
+    let segments = [record.segments, last_segments.await].concat();
     if record.read_lease_ms > 0 && !is_mutated(Mutation::SkipLeaseWait) {
         // A lease may have been granted just before the fence. The margin covers clock rate errors.
         let lease = Duration::from_millis(record.read_lease_ms) * 9 / 8;

@@ -38,7 +38,8 @@ impl Log {
         let mut retry_time = Duration::ZERO;
         loop {
             let now = self.runtime.get_monotonic_time();
-            let is_link_needed = self.log_store.is_backlog_awaited();
+            let is_link_needed =
+                self.log_store.is_backlog_awaited() || self.log_store.has_resumed_requests();
             let latencies = self.buckets.get_upload_latencies();
             let request_spacing = self.buckets.get_request_spacing();
             let has_spare_bucket = self.buckets.has_spare_bucket();

@@ -9,6 +9,7 @@ use flotilla_store::{ObjectError, TrafficClass};
 
 use crate::cache::PackPosition;
 use crate::disk::split_range;
+use crate::fetches::wait_for_fetch;
 use crate::{Layer, PageError, PageStore};
 
 /// The unit of fetching and caching. After a takeover each commit misses a few, and they share the link.
@@ -50,6 +51,18 @@ fn get_block_position(layer: &LayerRef, block: usize) -> PackPosition {
     (layer.pack, layer.offset.saturating_add((block * BLOCK_BYTES) as u32))
 }
 
+pub(crate) fn create_read_error(layer: &Layer, error: FormatError) -> PageError {
+    ObjectError::Unreadable(layer.pack.get_key().to_owned(), error).into()
+}
+
+fn check_range(layer: &Layer, range: &Range<usize>) -> Result<(), PageError> {
+    if range.end > layer.reference.length as usize {
+        let error = FormatError::Corrupt(format!("no layer has bytes {range:?}"));
+        return Err(create_read_error(layer, error));
+    }
+    Ok(())
+}
+
 impl PageStore {
     /// Decodes all bytes of `extent`. A compaction's read does not fill the cache. Call it on `Pool::Background`.
     pub async fn read_extent<T>(
@@ -62,10 +75,8 @@ impl PageStore {
         if let Some(value) = self.read_from_cache(&extent.reference, range.clone(), &decode) {
             Ok(value)
         } else if class == TrafficClass::Compaction {
-            let result = decode(self.download_layer(extent).await?);
-            Ok(result.map_err(|error| {
-                ObjectError::Unreadable(extent.pack.get_key().to_owned(), error)
-            })?)
+            decode(self.download_layer(extent).await?)
+                .map_err(|error| create_read_error(extent, error))
         } else {
             self.read_from_store(extent, range, class, decode).await
         }
@@ -112,12 +123,7 @@ impl PageStore {
         class: TrafficClass,
         decode: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, PageError> {
-        let report = |error| ObjectError::Unreadable(layer.pack.get_key().to_owned(), error);
-        if range.end > layer.reference.length as usize {
-            return Err(
-                report(FormatError::Corrupt(format!("no layer has bytes {range:?}"))).into()
-            );
-        }
+        check_range(layer, &range)?;
         let blocks = || split_range(range.start, range.len(), BLOCK_BYTES);
         let find_recent =
             |index| self.get_recent_block(get_block_position(&layer.reference, index));
@@ -130,10 +136,7 @@ impl PageStore {
             let block = match recent_block {
                 Some(block) => block,
                 None => {
-                    let fetch = fetches.next().expect("each missing block has a fetch");
-                    // The channel closes only when the runtime is cancelled, which ends this task too.
-                    let Ok(result) = fetch.await else { return std::future::pending().await };
-                    result?
+                    wait_for_fetch(fetches.next().expect("each missing block has a fetch")).await?
                 }
             };
             // A corrupt manifest can give two layers one offset, and so a shorter cached block.
@@ -144,8 +147,24 @@ impl PageStore {
             for (block, ..) in blocks() {
                 self.evict_block(get_block_position(&layer.reference, block));
             }
-            report(error).into()
+            create_read_error(layer, error)
         })
+    }
+
+    /// Like `read_from_store`, without the rest of the blocks, and therefore without their cache.
+    pub(crate) async fn read_exact_range<T>(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+        range: Range<usize>,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
+    ) -> Result<T, PageError> {
+        check_range(layer, &range)?;
+        // A store refuses an empty range, which only a corrupt manifest has.
+        let bytes = match range.is_empty() {
+            true => Bytes::new(),
+            false => wait_for_fetch(self.fetch_range(layer, range)).await?,
+        };
+        decode(bytes).map_err(|error| create_read_error(layer, error))
     }
 
     pub(crate) fn get_recent_block(&self, position: PackPosition) -> Option<Bytes> {

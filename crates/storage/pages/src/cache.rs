@@ -94,6 +94,8 @@ pub struct PageStore {
     /// The size of recently flushed layers, relative to that of their pages.
     pub(crate) compression_ratio: Mutex<f64>,
     pub(crate) fetches: Mutex<BTreeMap<PackPosition, Fetch>>,
+    /// Those of single pages and indexes, by their pack, start and end.
+    pub(crate) range_fetches: Mutex<BTreeMap<(PackId, u64, u64), Fetch>>,
     pub(crate) open_layers: Mutex<BTreeMap<PackPosition, OpenLayer>>,
     pub(crate) retains_closed_layers: AtomicBool,
     pub(crate) unwritten_blocks: Mutex<Vec<UnwrittenBlock>>,
@@ -137,6 +139,7 @@ impl PageStore {
             disk: Disk::new(device, config.disk_bytes),
             compression_ratio: Mutex::new(1.0),
             fetches: Mutex::default(),
+            range_fetches: Mutex::default(),
             open_layers: Mutex::default(),
             retains_closed_layers: AtomicBool::new(false),
             unwritten_blocks: Mutex::default(),

@@ -1,5 +1,6 @@
 //! Downloads blocks. Adjacent ones share a request, and concurrent fetches of a block share its download.
 
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,8 +21,14 @@ pub(crate) const MAX_BLOCKS_PER_REQUEST: usize = 8;
 const MERGE_REQUEST_BYTES: usize = 512 << 10;
 const MAX_REQUESTS_PER_LAYER: usize = 2;
 
-/// The result for one block. The channel closes only when the runtime is cancelled.
+/// The result for one block or range.
 pub(crate) type Fetch = Shared<oneshot::Receiver<Result<Bytes, PageError>>>;
+
+pub(crate) async fn wait_for_fetch(fetch: Fetch) -> Result<Bytes, PageError> {
+    // The channel closes only when the runtime is cancelled, which ends this task too.
+    let Ok(result) = fetch.await else { return std::future::pending().await };
+    result
+}
 
 /// Splits `items` into those whose blocks one request can read.
 pub(crate) fn split_into_requests<T>(
@@ -74,6 +81,24 @@ impl PageStore {
             self.store.get_runtime().spawn(Pool::Background, download);
         }
         results
+    }
+
+    /// Starts to fetch bytes `range` of `layer`, unless they are being fetched.
+    pub(crate) fn fetch_range(self: &Arc<Self>, layer: &Arc<Layer>, range: Range<usize>) -> Fetch {
+        let [start, end] = [range.start, range.end]
+            .map(|offset| u64::from(layer.reference.offset) + offset as u64);
+        let (key, (sender, receiver)) = ((layer.reference.pack, start, end), oneshot::channel());
+        let fetch = match self.range_fetches.lock().entry(key) {
+            Entry::Occupied(entry) => return entry.get().clone(),
+            Entry::Vacant(entry) => entry.insert(receiver.shared()).clone(),
+        };
+        let (page_store, layer) = (self.clone(), layer.clone());
+        self.store.get_runtime().spawn(Pool::Background, async move {
+            let result = page_store.download_range(&layer, start..end, TrafficClass::Awaited).await;
+            page_store.range_fetches.lock().remove(&key);
+            drop(sender.send(result));
+        });
+        fetch
     }
 
     async fn download_blocks(
@@ -129,7 +154,7 @@ impl PageStore {
     }
 
     /// Reads `range` of the pack of `layer`.
-    pub(crate) async fn download_range(
+    async fn download_range(
         &self,
         layer: &Layer,
         range: Range<u64>,

@@ -50,6 +50,10 @@ impl TransactionMisses {
         (self.count, self.last_region) = (self.count + 1, region);
     }
 
+    pub fn is_scan(&self) -> bool {
+        self.count >= MIN_MISS_COUNT
+    }
+
     /// Returns the region that a transaction which reads in order will enter next.
     pub fn predict_next_region(&self) -> Option<u32> {
         let next_region =
@@ -113,7 +117,7 @@ impl PageStore {
         let mut history = shared_history.lock();
         history.record_miss(self.store.get_runtime().get_monotonic_time(), misses.last_region);
         history.is_descending = misses.is_descending;
-        history.has_scan |= misses.count >= MIN_MISS_COUNT;
+        history.has_scan |= misses.is_scan();
         let max_loader_count = if is_whole { 1 } else { MAX_WINDOW_ROUNDS };
         if history.remaining_block_count > 0 && history.loader_count < max_loader_count {
             history.loader_count += 1;

@@ -24,6 +24,8 @@ use crate::{Layer, Layers, PageStore, Version, VersionSummary};
 pub(crate) const WHOLE_FETCH_BYTES: usize = 1536 << 10;
 /// The same while the link is busy with other reads: one request for each layer.
 const MIN_WHOLE_FETCH_BYTES: usize = MAX_BLOCKS_PER_REQUEST * BLOCK_BYTES;
+/// The same while a takeover fills the link: about what the single pages and indexes of a commit would cost.
+const TAKEOVER_WHOLE_FETCH_BYTES: usize = 2 * BLOCK_BYTES;
 /// For a scan: about 170 MB/s at a round trip of 12 ms.
 const MAX_READ_AHEAD_BLOCKS: usize = 64;
 /// The limits on the blocks in flight of paced prefetches, and on the requests that scans await (up to 1 GB/s). Most
@@ -35,6 +37,9 @@ const MAX_PREFETCHES_PER_CALL: [usize; 2] = [4 * MAX_BLOCKS_PER_REQUEST, 48];
 /// first requests follow a takeover. All at once, they would evict each other's blocks from memory, and
 /// would queue ahead of the requests for warm databases.
 pub(crate) const MAX_LOADING_BLOCKS: usize = 512;
+/// The limits on the number of first requests, usually and while a takeover fills the link. Each then keeps a thread for
+/// several round trips, and more of them would take the cores of other databases.
+const MAX_LOAD_COUNTS: [usize; 2] = [128, 50];
 /// A slow request does not hold up other databases for longer.
 const LOAD_GUARD_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -50,6 +55,12 @@ pub struct ReadHistory {
     /// `TransactionMisses::predict_next_region` plus 1, or else 0. Each read tests it.
     next_region: AtomicU32,
     pub(crate) scan: ScanHistory,
+}
+
+impl ReadHistory {
+    pub(crate) fn is_scan(&self) -> bool {
+        self.misses.lock().series.is_scan()
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +84,10 @@ impl Misses {
     }
 }
 
+fn count_layer_bytes(layers: &[Arc<Layer>]) -> usize {
+    layers.iter().map(|layer| layer.reference.length as usize).sum()
+}
+
 impl PageStore {
     /// Waits for the one-time fetch of a small database, or of the first pages of a large one. Drop the
     /// result once the request has run.
@@ -91,18 +106,31 @@ impl PageStore {
 
     async fn fetch_initial_blocks(self: &Arc<Self>, layers: &Layers) -> Option<LoadGuard> {
         let layers = get_region_layers(layers, 0);
-        let mut blocks = self.remove_cached_blocks(list_blocks(layers));
-        let max_bytes =
-            if self.store.has_download_burst() { MIN_WHOLE_FETCH_BYTES } else { WHOLE_FETCH_BYTES };
+        // Each snapshot causes a call, so those of a large database check only the blocks with its indexes.
+        let is_small = count_layer_bytes(layers) <= WHOLE_FETCH_BYTES;
+        let first_blocks = layers.iter().map(|layer| Block { layer: layer.clone(), index: 0 });
+        let mut blocks = match is_small {
+            true => self.remove_cached_blocks(list_blocks(layers)),
+            false => self.remove_cached_blocks(first_blocks),
+        };
         if blocks.is_empty() {
             return None;
-        } else if blocks.iter().map(Block::get_length).sum::<usize>() > max_bytes {
-            blocks.retain(|block| block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0]));
-        } else {
-            self.record_whole_fetch(&blocks);
         }
-        let permit_count = blocks.len().clamp(4, MAX_LOADING_BLOCKS) as u32;
-        let permits = self.load_permits.clone().acquire_many_owned(permit_count).await;
+        let size: usize = blocks.iter().map(Block::get_length).sum();
+        let is_whole = || is_small && size <= self.get_whole_fetch_bytes();
+        let min_count =
+            MAX_LOADING_BLOCKS / MAX_LOAD_COUNTS[usize::from(self.store.is_takeover_window_full())];
+        let permit_count =
+            if is_whole() { blocks.len() } else { 1 }.clamp(min_count, MAX_LOADING_BLOCKS);
+        let permits = self.load_permits.clone().acquire_many_owned(permit_count as u32).await;
+        // The link may have become busy during that wait.
+        if is_whole() && blocks.len() <= permit_count {
+            self.record_whole_fetch(&blocks);
+        } else if self.store.is_takeover_window_full() {
+            blocks.clear();
+        } else {
+            blocks.retain(|block| block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0]));
+        }
         // A read of the page reports any error.
         let fetches = self.fetch_blocks(blocks, Awaited, None);
         join(join_all(fetches), join_all(self.fetch_indexes(layers))).await;
@@ -115,11 +143,21 @@ impl PageStore {
         Some(LoadGuard { _sender: sender })
     }
 
+    /// Returns the size up to which a database is fetched whole, which saves round trips at the cost of bytes.
+    fn get_whole_fetch_bytes(&self) -> usize {
+        if self.store.is_takeover_window_full() {
+            TAKEOVER_WHOLE_FETCH_BYTES
+        } else if self.store.has_download_burst() {
+            MIN_WHOLE_FETCH_BYTES
+        } else {
+            WHOLE_FETCH_BYTES
+        }
+    }
+
     /// Starts to fetch all that the cache lacks of a database of one request's size, which has been evicted since
     /// its initial load. Single misses would take several round trips.
     pub(crate) fn refetch_small_database(self: &Arc<Self>, layers: &[Arc<Layer>]) {
-        let sizes = layers.iter().map(|layer| layer.reference.length as usize);
-        if sizes.sum::<usize>() <= MIN_WHOLE_FETCH_BYTES {
+        if count_layer_bytes(layers) <= MIN_WHOLE_FETCH_BYTES.min(self.get_whole_fetch_bytes()) {
             let mut blocks = self.remove_cached_blocks(list_blocks(layers));
             let fetches = self.fetches.lock();
             blocks.retain(|block| !fetches.contains_key(&block.get_position()));
@@ -177,7 +215,12 @@ impl PageStore {
         }
     }
 
-    fn advance_series(self: &Arc<Self>, version: &Version, region: u32, history: &ReadHistory) {
+    pub(crate) fn advance_series(
+        self: &Arc<Self>,
+        version: &Version,
+        region: u32,
+        history: &ReadHistory,
+    ) {
         let series = &mut history.misses.lock().series;
         series.record_miss(region);
         let next_region = series.predict_next_region().map_or(0, |next| next.wrapping_add(1));

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_format::{FormatError, LayerIndex, LayerPage};
 use flotilla_runtime::Pool;
-use flotilla_store::ObjectError;
 use flotilla_store::TrafficClass::Awaited;
 use futures::FutureExt;
 
@@ -171,16 +170,13 @@ impl PageStore {
         }
         let (reference, position) = (&layer.reference, layer.get_position());
         let decode = |bytes: Bytes| reference.decode_index(&bytes).map(Arc::new);
-        let index = if get_block_count(reference) <= 1
-            || self.fetches.lock().contains_key(&position)
-        {
-            self.read_from_store(layer, 0..reference.index_length as usize, Awaited, decode).await?
-        } else {
-            let start = u64::from(reference.offset);
-            let range = start..start + u64::from(reference.index_length.clamp(1, reference.length));
-            decode(self.download_range(layer, range, Awaited).await?)
-                .map_err(|error| ObjectError::Unreadable(layer.pack.get_key().to_owned(), error))?
-        };
+        let range = 0..reference.index_length as usize;
+        let index =
+            if get_block_count(reference) <= 1 || self.fetches.lock().contains_key(&position) {
+                self.read_from_store(layer, range, Awaited, decode).await?
+            } else {
+                self.read_exact_range(layer, range, decode).await?
+            };
         self.cache_index(layer, &index);
         Ok(index)
     }
@@ -199,11 +195,16 @@ impl PageStore {
         }
         let OnMiss::Fetch(history) = on_miss else { return Err(PageError::NotCached) };
         self.refetch_small_database(&version.layers);
-        self.read_ahead(
-            version,
-            Block { layer: layer.clone(), index: range.start / BLOCK_BYTES },
-            history,
-        );
+        let block = Block { layer: layer.clone(), index: range.start / BLOCK_BYTES };
+        // The rest of the block would delay the replays and misses that wait for the link.
+        if self.store.is_takeover_window_full()
+            && !history.is_scan()
+            && !self.fetches.lock().contains_key(&block.get_position())
+        {
+            self.advance_series(version, layer.reference.region, history);
+            return Box::pin(self.read_exact_range(layer, range, decode)).await;
+        }
+        self.read_ahead(version, block, history);
         Box::pin(self.read_from_store(layer, range, Awaited, decode)).await
     }
 }

@@ -6,12 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::{FormatError, LayerBuilder, LayerPage};
-use flotilla_store::ObjectError;
 use flotilla_store::TrafficClass::Awaited;
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 
-use crate::blocks::list_blocks;
+use crate::blocks::{create_read_error, list_blocks};
 use crate::layer::get_region_layers;
 use crate::version::PageContent;
 use crate::{Layer, Page, PageError, PageStore, Version};
@@ -182,9 +181,7 @@ impl<'a> RegionPages<'a> {
                 (None, Some(bytes)) => decode(bytes?),
                 (None, None) => decode(page_store.download_layer(&layer).await?),
             };
-            let key = layer.pack.get_key();
-            let old_pages =
-                old_pages.map_err(|error| ObjectError::Unreadable(key.to_owned(), error))?;
+            let old_pages = old_pages.map_err(|error| create_read_error(&layer, error))?;
             // A diff that does not fit its base leaves the pages incomplete.
             self.add_older_pages(old_pages).inspect_err(|_| self.layer_count = 0)?;
         }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
 use futures::TryFutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -23,7 +24,7 @@ use self::progress::ProgressTable;
 pub use self::progress::{MAX_PROBE_BYTES, MIN_PROBE_BYTES, Progress};
 use self::throttle::Throttle;
 use crate::deletion::DeletionQueue;
-use crate::link::{Backlog, Link};
+use crate::link::{Backlog, Link, split_download};
 use crate::{
     Latencies, LatencyTracker, LogBuckets, ObjectEntry, ObjectVersion, PutCondition, StoreBackend,
     StoreBackends, StoreError, StoredObject, TrafficClass,
@@ -289,16 +290,43 @@ impl Store {
             true => Some(link.admit_download(self.class, self.fairness_key, size).await),
             false => None,
         };
+        if size > 0 && self.enter_takeover_window(self.class) {
+            return Box::pin(self.download_in_parts(key, range, size)).await;
+        }
+        self.download_range(key, range, size).await
+    }
+
+    async fn download_range(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        size: u64,
+    ) -> Option<StoredObject> {
         let download = self.run_hedged(Method::Get, key, size, |_| {
             let (backend, key, range) = (self.get_backend().clone(), key.to_owned(), range.clone());
             async move { get_if_present(&*backend, &key, range).await }
         });
-        if size > 0 && self.enter_takeover_window(self.class) {
-            let download =
-                self.run_in_takeover_window(self.class, self.fairness_key, size, download);
-            return Box::pin(download).await;
-        }
         download.await
+    }
+
+    /// Each part passes the window of a takeover. Only immutable objects are read with a size.
+    async fn download_in_parts(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        size: u64,
+    ) -> Option<StoredObject> {
+        let download_part = |(range, size)| {
+            let download = self.download_range(key, range, size);
+            self.run_in_takeover_window(self.class, self.fairness_key, size, download)
+        };
+        let parts = join_all(split_download(range, size).map(download_part)).await;
+        let mut parts: Vec<_> = parts.into_iter().collect::<Option<_>>()?;
+        if parts.len() > 1 {
+            let contents: Vec<_> = parts.iter().map(|part| &part.bytes[..]).collect();
+            parts[0].bytes = contents.concat().into();
+        }
+        parts.into_iter().next()
     }
 
     /// Delays a download of `TrafficClass::Move`, `Compaction` or `Deferrable`. It is a step of its own, so that a

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 pub use self::pacer::{BASE_UPLOAD_RATE, Backlog, CompactionDemand};
 use self::pacer::{BURST_RATE, PACED_DOWNLOADS, Pacer, compute_chunk_bytes};
 use self::takeover_window::TakeoverWindow;
+pub(crate) use self::takeover_window::split_download;
 use self::transfer_queue::{TransferPermit, TransferQueue};
 use crate::{Store, TrafficClass};
 
@@ -61,6 +62,17 @@ impl Store {
         if !delay.is_zero() {
             link.runtime.sleep(delay).await;
         }
+    }
+
+    /// Returns whether requests wait in `pace_resumed_request`, so that optional uploads would fill the link.
+    pub fn has_resumed_requests(&self) -> bool {
+        let link = &self.shared.link;
+        link.runtime.get_monotonic_time() < link.pacer.lock().resumption_end_time
+    }
+
+    /// Returns whether downloads wait for the window of a takeover. Each byte that no request needs then delays it.
+    pub fn is_takeover_window_full(&self) -> bool {
+        self.shared.link.takeover_queue.get_waiting_count() > 0
     }
 
     /// Returns whether a download of `class` must use `run_in_takeover_window`.

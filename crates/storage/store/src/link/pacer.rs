@@ -28,8 +28,10 @@ pub(super) const BURST_RATE: f64 = 32e6;
 /// of the longer time at the paced rate, and above `LARGE_CHUNK_BYTES` only those of the shorter one.
 const CHUNK_TIMES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(4)];
 const LARGE_CHUNK_BYTES: u64 = 64 << 10;
-/// Other downloads delay a deferrable one by at most this time, as resumed requests do each other.
+/// Other downloads delay a deferrable one by at most this time, as resumed requests do each other at the usual pace.
 const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
+/// Resumed requests leave the rest of the pace to the new requests of their shards.
+const RESUMPTION_SHARE: f64 = 0.8;
 
 /// An exponentially weighted average in bytes per second.
 #[derive(Default)]
@@ -83,6 +85,8 @@ pub(super) struct Pacer {
     /// Until these times, no chunk is sent and no paced download starts.
     pub upload_resume_time: Duration,
     pub download_resume_time: Duration,
+    /// When the last request that has waited for its shard resumes.
+    pub resumption_end_time: Duration,
     pub awaited_uploads: AverageRate<1000>,
     pub awaited_downloads: AverageRate<1000>,
     pub move_downloads: AverageRate<1000>,
@@ -106,8 +110,13 @@ fn reserve_time(end_time: &mut Duration, byte_count: u64, rate: f64, now: Durati
 
 impl Pacer {
     pub fn record_demand(&mut self, new_bytes: u64, backlog: Backlog, now: Duration) {
-        self.demand.add_bytes(new_bytes, now);
-        self.recent_demand.add_bytes(new_bytes, now);
+        if now < self.resumption_end_time {
+            // Resumed requests would raise their own pace. `Backlog::min_rate` covers their checkpoints.
+            (self.demand.update_time, self.recent_demand.update_time) = (now, now);
+        } else {
+            self.demand.add_bytes(new_bytes, now);
+            self.recent_demand.add_bytes(new_bytes, now);
+        }
         self.backlog = backlog;
     }
 
@@ -136,8 +145,11 @@ impl Pacer {
 
     /// Like `reserve_upload`, for the bytes of a request that has waited for its shard.
     pub fn reserve_resumption(&mut self, byte_count: u64, now: Duration) -> Duration {
-        let delay = self.reserve_upload(byte_count, self.get_upload_rate(true, now), now);
-        self.upload_end_time = self.upload_end_time.min(now + MAX_DEBT_TIME);
+        // Beyond `MAX_DEBT_TIME` the pace rises gradually. A fixed limit on the delay would resume the rest at once.
+        let debt = self.upload_end_time.saturating_sub(now).div_duration_f64(MAX_DEBT_TIME);
+        let rate = self.get_upload_rate(true, now) * RESUMPTION_SHARE * debt.max(1.0).powi(2);
+        let delay = self.reserve_upload(byte_count, rate, now);
+        self.resumption_end_time = now + delay;
         delay
     }
 
@@ -206,6 +218,24 @@ mod tests {
             pacer.record_demand(500_000, Backlog { pressure, ..Backlog::default() }, now);
             excess_bytes = (excess_bytes + 5e5 - pacer.get_upload_rate(false, now) / 1e3).max(0.0);
         }
+    }
+
+    #[test]
+    fn resumed_requests_do_not_raise_the_pace() {
+        let (mut pacer, backlog) =
+            (Pacer::default(), Backlog { pressure: 0.5, ..Backlog::default() });
+        let end_time = (0..100).map(|_| pacer.reserve_resumption(100_000, Duration::ZERO)).max();
+        let now = end_time.unwrap() / 2;
+        pacer.record_demand(30_000_000, backlog, now);
+        assert_eq!(pacer.get_upload_rate(true, now), BURST_RATE);
+    }
+
+    #[test]
+    fn long_queue_of_resumed_requests_is_spread_over_a_short_time() {
+        let mut pacer = Pacer::default();
+        let delays =
+            Vec::from_iter((0..20_000).map(|_| pacer.reserve_resumption(6000, Duration::ZERO)));
+        assert!(delays.is_sorted_by(Duration::lt) && delays[19_999] < 3 * MAX_DEBT_TIME);
     }
 
     #[test]

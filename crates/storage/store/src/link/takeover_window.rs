@@ -1,6 +1,7 @@
 //! Limits the replays and page fetches of a takeover that are in flight, so that they fill the link without a queue in
 //! which the log's responses would wait. `journal/takeover-time.md` has the measurements.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::pacer::BURST_RATE;
@@ -8,15 +9,33 @@ use crate::Latencies;
 
 /// Enough for 1 GB/s.
 const MAX_BYTES: f64 = (16 << 20) as f64;
-/// The window settles where the log's median latency is this multiple of its usual 90th percentile.
-const TARGET_FACTOR: f64 = 1.1;
 /// The window ends after this time without a replay, unless it is full.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// About what one connection has in a link's queue. A larger download would count as in flight without delaying the
+/// log, so the window would grow, and then admit a queue of small ones.
+const MAX_PART_BYTES: u64 = 64 << 10;
+/// No object is larger.
+const MAX_OBJECT_BYTES: u64 = u32::MAX as u64;
+
+/// Returns the range and the expected size of each part of a download. Without `range`, `size` is an estimate, and the
+/// last part has the rest of the object.
+pub(crate) fn split_download(
+    range: Option<Range<u64>>,
+    size: u64,
+) -> impl Iterator<Item = (Option<Range<u64>>, u64)> {
+    let part_count = size.div_ceil(MAX_PART_BYTES);
+    let Range { start, end } = range.clone().unwrap_or(0..MAX_OBJECT_BYTES);
+    (0..part_count).map(move |index| {
+        let [first, last] = [index, index + 1].map(|index| start + size * index / part_count);
+        let part = first..if index + 1 < part_count { last } else { end };
+        (if part_count > 1 { Some(part) } else { range.clone() }, last - first)
+    })
+}
 
 #[derive(Default)]
 pub(super) struct TakeoverWindow {
     byte_count: f64,
-    /// Measured before the window was full, since a standing queue would raise it.
+    /// The window settles where the log's median latency is this, its 90th percentile from before any standing queue.
     target_latency: Duration,
     expiry_time: Duration,
 }
@@ -25,7 +44,7 @@ impl TakeoverWindow {
     /// Starts a window, or extends the current one.
     pub fn record_replay(&mut self, log: Latencies, now: Duration) {
         if !self.is_active(now) {
-            (self.byte_count, self.target_latency) = (0.0, log.p90.mul_f64(TARGET_FACTOR));
+            (self.byte_count, self.target_latency) = (0.0, log.p90);
         }
         self.expiry_time = now + IDLE_TIMEOUT;
     }
@@ -86,7 +105,7 @@ mod tests {
         }
         [
             (limit as f64 / log.recent.as_secs_f64() / 1e6).round() as u64,
-            log.recent.as_millis() as u64,
+            (log.recent.as_secs_f64() * 1e3).round() as u64,
         ]
     }
 
@@ -98,7 +117,7 @@ mod tests {
                 megabytes as f64 * 1e6,
                 Duration::ZERO,
             );
-            assert_eq!(result, [megabytes, 13]);
+            assert_eq!(result, [megabytes, 12]);
         }
     }
 
@@ -106,6 +125,21 @@ mod tests {
     fn delay_with_another_cause_leaves_the_minimum_rate() {
         let result = settle_window(&mut TakeoverWindow::default(), 1e9, Duration::from_millis(90));
         assert_eq!(result, [32, 100]);
+    }
+
+    #[test]
+    fn parts_cover_the_range_or_the_whole_object() {
+        let list_parts = |range, size| Vec::from_iter(split_download(range, size));
+        assert_eq!(list_parts(None, 65_536), [(None, 65_536)]);
+        assert_eq!(list_parts(Some(5..9), 4), [(Some(5..9), 4)]);
+        assert_eq!(
+            list_parts(Some(10..100_011), 100_001),
+            [(Some(10..50_010), 50_000), (Some(50_010..100_011), 50_001)]
+        );
+        assert_eq!(
+            list_parts(None, 100_000),
+            [(Some(0..50_000), 50_000), (Some(50_000..MAX_OBJECT_BYTES), 50_000)]
+        );
     }
 
     #[test]
