@@ -88,6 +88,26 @@ pub async fn run_uneven_commit_sizes() -> Result<(), Failure> {
     .await
 }
 
+/// An even load begins, 0.75 s earlier on one node than on the others. No shard may move.
+pub async fn run_load_step() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(MACHINE_COUNT, 32, 256);
+    config.node.base_load = 10;
+    run_script(config, async |cluster| {
+        let databases = cluster.list_one_database_per_shard();
+        let interval = Duration::from_millis(50);
+        // The load of the set-up decays, and the counts are then even.
+        sleep(Duration::from_secs(60)).await;
+        let initial_count = get_move_count();
+        let mut early = databases.clone();
+        early.retain(|&database| cluster.find_owner(database).is_ok_and(|owner| owner.index == 1));
+        cluster.run_periodically(Read, &early, interval, Duration::from_millis(750)).await?;
+        cluster.run_periodically(Read, &databases, interval, Duration::from_secs(8)).await?;
+        let move_count = get_move_count() - initial_count;
+        require(move_count == 0, || format!("{move_count} shards moved under an even load"))
+    })
+    .await
+}
+
 /// The load is low, so shard counts decide. The node must still get its share of the active shards.
 pub async fn run_joining_node() -> Result<(), Failure> {
     run_script(ClusterConfig::new(MACHINE_COUNT, 256, 96), async |cluster| {

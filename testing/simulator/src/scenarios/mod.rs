@@ -21,6 +21,7 @@ mod impairments;
 mod large_transactions;
 mod limited_links;
 mod named_damage;
+mod page_fetches;
 mod random_faults;
 mod repeated_outages;
 mod retention;
@@ -194,6 +195,10 @@ pub enum Scenario {
     DelayedClaim,
     /// The guard of a granted shard's records is dropped without a release.
     DroppedRetentionGuard,
+    /// One upload of a large group of segments stalls.
+    StalledSegment,
+    /// A cold database is read while replays fill the link.
+    MissesBesideReplays,
     /// Listings and deletions never complete.
     StalledListings,
     /// A distant tool reads the log of a busy node.
@@ -342,8 +347,10 @@ pub enum Scenario {
     RejoinWithHangingLog,
     /// A node's link slows down just as another node sheds its shards.
     SlowLinkOfReceiver,
-    /// One node has all large commits. It fails, since placement counts requests.
+    /// One node has all large commits.
     UnevenCommitSizes,
+    /// An even load reaches one node 0.75 s before the others.
+    LoadStep,
     /// The store refuses most writes, or limits those of each key.
     ThrottledStore,
     /// A node joins while one manifest is unreadable.
@@ -607,6 +614,8 @@ impl Scenario {
             Self::ConcurrentDrains => hand_over::run_concurrent_drains().await,
             Self::DelayedClaim => hand_over::run_delayed_claim().await,
             Self::DroppedRetentionGuard => retention::run_dropped_retention_guard().await,
+            Self::StalledSegment => retention::run_stalled_segment().await,
+            Self::MissesBesideReplays => page_fetches::run_misses_beside_replays().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
             Self::JoinBesideOpenTransactions => {
@@ -712,6 +721,7 @@ impl Scenario {
             Self::SharedBlobHang => impairments::run_shared_blob_hang().await,
             Self::SharedHang => impairments::run_shared_hang().await,
             Self::UnevenCommitSizes => balancing::run_uneven_commit_sizes().await,
+            Self::LoadStep => balancing::run_load_step().await,
             Self::HangingLog => run_impaired_owner(Hang::LogPuts).await,
             Self::ThrottledStore => impairments::run_throttled_store().await,
             Self::CorruptManifest => impairments::run_corrupt_manifest().await,

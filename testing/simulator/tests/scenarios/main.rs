@@ -290,6 +290,16 @@ fn granted_records_are_retained_until_an_explicit_release() {
 }
 
 #[test]
+fn cache_miss_beside_replays_downloads_only_its_page() {
+    assert_seeds_pass(Scenario::MissesBesideReplays, 3);
+}
+
+#[test]
+fn stalled_upload_of_one_segment_is_repeated_once_the_others_have_ended() {
+    assert_seeds_pass(Scenario::StalledSegment, 3);
+}
+
+#[test]
 fn stalled_listings_and_deletions_block_no_segment_and_no_takeover() {
     assert_seeds_pass(Scenario::StalledListings, 3);
 }
@@ -789,6 +799,11 @@ fn shared_loss_of_blob_uploads_fences_no_node() {
 #[test]
 fn databases_with_large_commits_spread_over_the_nodes() {
     assert_seeds_pass(Scenario::UnevenCommitSizes, 4);
+}
+
+#[test]
+fn step_in_an_even_load_moves_no_shard() {
+    assert_seeds_pass(Scenario::LoadStep, 8);
 }
 
 #[test]
