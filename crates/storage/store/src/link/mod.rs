@@ -64,7 +64,7 @@ impl Store {
         }
     }
 
-    /// Returns whether requests wait in `pace_resumed_request`, so that optional uploads would fill the link.
+    /// Returns whether the log has a burst from `pace_resumed_request`, so that optional uploads would fill the link.
     pub fn has_resumed_requests(&self) -> bool {
         let link = &self.shared.link;
         link.runtime.get_monotonic_time() < link.pacer.lock().resumption_end_time

@@ -85,7 +85,7 @@ pub(super) struct Pacer {
     /// Until these times, no chunk is sent and no paced download starts.
     pub upload_resume_time: Duration,
     pub download_resume_time: Duration,
-    /// When the last request that has waited for its shard resumes.
+    /// Until then, the log has a burst of requests that have waited for their shards.
     pub resumption_end_time: Duration,
     pub awaited_uploads: AverageRate<1000>,
     pub awaited_downloads: AverageRate<1000>,
@@ -129,8 +129,12 @@ impl Pacer {
             (demand + self.compaction.rate).min(MAX_DEBT_RATE.max(MAX_DEBT_FACTOR * demand));
         let pressure_rate =
             PRESSURE_FACTOR * self.backlog.pressure * self.recent_demand.get_rate(now);
-        let backlog_rate = self.backlog.min_rate.max(pressure_rate);
-        let rate = BASE_UPLOAD_RATE + backlog_rate.max(DEMAND_FACTOR * demand).max(debt_rate);
+        // What a takeover has inherited is uploaded after its burst.
+        let catch_up_rate = match now < self.resumption_end_time {
+            true => 0.0,
+            false => self.backlog.min_rate.max(debt_rate),
+        };
+        let rate = BASE_UPLOAD_RATE + pressure_rate.max(DEMAND_FACTOR * demand).max(catch_up_rate);
         if has_awaited_upload || self.has_waiting_writes() { rate.max(awaited_rate) } else { rate }
     }
 
@@ -149,7 +153,8 @@ impl Pacer {
         let debt = self.upload_end_time.saturating_sub(now).div_duration_f64(MAX_DEBT_TIME);
         let rate = self.get_upload_rate(true, now) * RESUMPTION_SHARE * debt.max(1.0).powi(2);
         let delay = self.reserve_upload(byte_count, rate, now);
-        self.resumption_end_time = now + delay;
+        // Those that then wait for pages or for each other reach the log later.
+        self.resumption_end_time = self.resumption_end_time.max(now + 2 * delay);
         delay
     }
 
@@ -223,11 +228,13 @@ mod tests {
     #[test]
     fn resumed_requests_do_not_raise_the_pace() {
         let (mut pacer, backlog) =
-            (Pacer::default(), Backlog { pressure: 0.5, ..Backlog::default() });
+            (Pacer::default(), Backlog { pressure: 0.5, min_rate: 40e6, is_awaited: false });
         let end_time = (0..100).map(|_| pacer.reserve_resumption(100_000, Duration::ZERO)).max();
         let now = end_time.unwrap() / 2;
         pacer.record_demand(30_000_000, backlog, now);
         assert_eq!(pacer.get_upload_rate(true, now), BURST_RATE);
+        let rates = [3 * now, 5 * now].map(|time| pacer.get_upload_rate(false, time));
+        assert_eq!(rates, [BASE_UPLOAD_RATE, BASE_UPLOAD_RATE + backlog.min_rate]);
     }
 
     #[test]
