@@ -90,11 +90,12 @@ pub async fn run_uneven_commit_sizes() -> Result<(), Failure> {
 
 /// An even load begins, 0.75 s earlier on one node than on the others. No shard may move.
 pub async fn run_load_step() -> Result<(), Failure> {
-    let mut config = ClusterConfig::new(MACHINE_COUNT, 32, 256);
+    // With fewer shards, a single one exceeds the tolerance of the counts.
+    let mut config = ClusterConfig::new(MACHINE_COUNT, 128, 256);
     config.node.base_load = 10;
     run_script(config, async |cluster| {
         let databases = cluster.list_one_database_per_shard();
-        let interval = Duration::from_millis(50);
+        let interval = Duration::from_millis(150);
         // The load of the set-up decays, and the counts are then even.
         sleep(Duration::from_secs(60)).await;
         let initial_count = get_move_count();
