@@ -7,8 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, get_database_name};
 use flotilla_node::Operation;
+use flotilla_store::MAX_PROBE_BYTES;
 use futures::future::join_all;
 
+use super::damaged_objects::execute_sql;
 use super::script::{
     measure_duration, require_duration, require_success, run_script, wait_for_condition,
     wait_for_match,
@@ -219,6 +221,25 @@ pub async fn run_hanging_large_requests() -> Result<(), Failure> {
         require(has_left != is_shared && (is_shared || shard_count == 0), || {
             format!("{prefix} hangs with is_shared={is_shared}: has_left={has_left}, and later shard_count={shard_count}")
         })
+    })
+    .await
+}
+
+/// One node's uploads of packs hang above the size of the largest probe. It must lose its shards.
+pub async fn run_hang_above_probe_size() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 6, 1);
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        let (owner, name) = (cluster.find_owner(0)?, get_database_name(0));
+        let (index, name) = (owner.index, name.parse().expect("it is valid"));
+        let hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == index
+                && request.is_request_for(Method::Put, "layers/")
+                && request.body.len() as u64 > MAX_PROBE_BYTES
+        });
+        execute_sql(cluster, &name, "CREATE TABLE large AS SELECT randomblob(6000000)").await?;
+        wait_for_match(&hang).await?;
+        wait_for_condition("the drain", || owner.machine.get_shard_count() == 0).await
     })
     .await
 }

@@ -339,6 +339,8 @@ pub enum Scenario {
     HangingLargeDownloads,
     /// A process whose large downloads hang from its start must not join.
     RestartWithHangingLargeDownloads,
+    /// Only uploads that are larger than any probe hang. It fails, since the probes succeed.
+    HangAboveProbeSize,
     /// One of two nodes pauses briefly, and then for good.
     PauseAfterShortPauses,
     /// PUTs take 150 ms, and heartbeats must stay at one a second.
@@ -709,6 +711,7 @@ impl Scenario {
             Self::RestartWithHangingLargeDownloads => {
                 failure_rule::run_hanging_large_downloads(true).await
             }
+            Self::HangAboveProbeSize => failure_rule::run_hang_above_probe_size().await,
             Self::HangingLargeRequests => failure_rule::run_hanging_large_requests().await,
             Self::HangingRequestedSnapshot => failure_rule::run_hanging_requested_snapshot().await,
             Self::PauseAfterShortPauses => failure_rule::run_pause_after_short_pauses().await,

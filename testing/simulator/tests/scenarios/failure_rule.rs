@@ -1,6 +1,6 @@
 use flotilla_simulator::Scenario;
 
-use crate::assert_seeds_pass;
+use crate::{assert_seeds_pass, count_failures};
 
 #[test]
 fn fault_of_any_kind_of_request_delays_no_write_for_over_3_s() {
@@ -30,6 +30,13 @@ fn node_whose_large_downloads_hang_is_fenced_only_once() {
 #[test]
 fn process_whose_large_downloads_hang_takes_no_shard_after_a_restart() {
     assert_seeds_pass(Scenario::RestartWithHangingLargeDownloads, 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hang above 2 MiB is not detected")]
+fn node_whose_largest_uploads_hang_is_drained() {
+    let failure_count = count_failures(Scenario::HangAboveProbeSize, 1, "the drain did not happen");
+    assert_eq!(failure_count, 0, "known issue: a hang above 2 MiB is not detected");
 }
 
 #[test]
