@@ -105,8 +105,7 @@ impl Cluster {
         let watcher = Arc::new(Watcher {
             runtime: runtime.clone(),
             directory: directory.clone(),
-            messenger: messenger.clone(),
-            health_monitor: health_monitor.clone(),
+            health: health_monitor.clone(),
             sealer: sealer.clone(),
             pinged_times: Default::default(),
         });

@@ -11,7 +11,7 @@ use flotilla_store::{MAX_PROBE_BYTES, MIN_PROBE_BYTES, Progress, Store};
 use futures::future::{ready, select};
 use futures::{FutureExt, StreamExt};
 use metrics::gauge;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::announcer::Announcer;
 use crate::control::{
@@ -27,7 +27,7 @@ use crate::{Directory, Member};
 pub(crate) const COMMIT: Step = (Put, Log);
 
 /// The check of a step, from when it was overdue until its first success.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct Check {
     start_time: Duration,
     /// How long a node that fails the check may hand over its shards before it is fenced, if it ever is.
@@ -68,8 +68,7 @@ impl HealthMonitor {
         self.start_check((Get, Blobs), MAX_PROBE_BYTES);
         list_steps().for_each(|step| self.start_check(step, MIN_PROBE_BYTES));
         while self.has_check(|check| !check.tally.is_failing()) {
-            let interval = self.store.get_typical_latency().min(MIN_ROUND_DURATION);
-            self.runtime.sleep(interval).await;
+            self.runtime.sleep(self.store.get_typical_latency().min(MIN_ROUND_DURATION)).await;
         }
     }
 
@@ -126,10 +125,6 @@ impl HealthMonitor {
 
     fn has_check(&self, is_match: impl Fn(&Check) -> bool) -> bool {
         self.checks.lock().values().any(is_match)
-    }
-
-    fn update_check<T>(&self, step: Step, update: impl FnOnce(&mut Check) -> T) -> T {
-        update(self.checks.lock().get_mut(&step).expect("only its own task removes a check"))
     }
 
     fn find_accepting_peer(&self, index: usize) -> Option<Arc<Member>> {
@@ -193,30 +188,30 @@ impl HealthMonitor {
         // A transfer may be late because it is large, paced or queued, which a successful probe shows. A batch is
         // none of those for long.
         let trusts_probes = step != COMMIT || log.get_stalled_time() < MAX_TIMEOUT - MIN_TIMEOUT;
-        let get_check = || self.checks.lock()[&step];
+        let lock_check = || MutexGuard::map(self.checks.lock(), |all| all.entry(step).or_default());
         let get_interval = || {
-            let start_time = get_check().start_time.max(get_check().tally.success_time);
-            self.get_round_duration()
-                .max(compute_backoff(self.runtime.get_elapsed_time(start_time)))
+            let Check { start_time, tally, .. } = *lock_check();
+            let failure_time = self.runtime.get_elapsed_time(start_time.max(tally.success_time));
+            self.get_round_duration().max(compute_backoff(failure_time))
         };
         // Several large probes at once would fill a link.
-        let may_overlap = size == MIN_PROBE_BYTES;
-        let own_results = self.repeat_attempts(may_overlap, get_interval, |round| {
+        let max_count = if size == MIN_PROBE_BYTES { usize::MAX } else { 1 };
+        let own_results = self.repeat_attempts(max_count, get_interval, |round| {
             // The first probe stays, in case the step is only slow. The timeout of the others bounds their number.
             self.run_probe(step, size, if round == 0 { LONG_TIMEOUT } else { MAX_TIMEOUT })
         });
         let own_success = own_results.any(|latency| {
-            self.update_check(step, |check| check.has_error |= latency.is_none());
+            lock_check().has_error |= latency.is_none();
             ready(latency.is_some() && trusts_probes)
         });
-        let peer_results = self.repeat_attempts(may_overlap, get_interval, |round| {
+        let peer_results = self.repeat_attempts(max_count, get_interval, |round| {
             // Most checks end in their first round, and need no peer.
-            let is_due = round > 0 && !get_check().tally.is_conclusive();
+            let is_due = round > 0 && !lock_check().tally.is_conclusive();
             self.probe_peer(self.find_accepting_peer(round).filter(|_| is_due), step, size)
         });
         let real_success = peer_results.skip(1).any(|latency| {
-            let now = self.runtime.get_monotonic_time();
-            if self.update_check(step, |check| check.tally.record_probe(latency.is_some(), now)) {
+            if lock_check().tally.record_probe(latency.is_some(), self.runtime.get_monotonic_time())
+            {
                 tracing::error!(?step, size, "requests make no progress, unlike the peers'");
             }
             ready(self.get_progress(step, size).success_count != success_count)

@@ -21,7 +21,7 @@ impl HealthMonitor {
             let interval = MIN_ROUND_DURATION.max(2 * store.get_typical_latency());
             let get_interval =
                 || interval.max(compute_backoff(runtime.get_elapsed_time(start_time)));
-            let results = self.repeat_attempts(true, get_interval, |_| {
+            let results = self.repeat_attempts(usize::MAX, get_interval, |_| {
                 let put = store.try_put(&key, log.encode_heartbeat(&heartbeat));
                 runtime.run_with_timeout(MAX_TIMEOUT, put)
             });

@@ -34,16 +34,16 @@ pub(crate) enum Objects {
 pub(crate) type Step = (Method, Objects);
 
 impl HealthMonitor {
-    /// Starts `attempt` with the index of each round, and yields the results.
+    /// Starts `attempt` with the index of each round, unless `max_count` are in progress. Yields the results.
     pub fn repeat_attempts<F: Future>(
         &self,
-        may_overlap: bool,
+        max_count: usize,
         get_interval: impl Fn() -> Duration,
         attempt: impl FnMut(usize) -> F,
     ) -> impl Stream<Item = F::Output> {
         let wait = move |round| self.runtime.sleep(get_interval()).map(move |()| round);
         let rounds = stream::iter([0]).chain(stream::iter(1..).then(wait));
-        rounds.map(attempt).buffer_unordered(if may_overlap { usize::MAX } else { 1 })
+        rounds.map(attempt).buffer_unordered(max_count)
     }
 
     /// Like `run_probe`, on `peer`.

@@ -33,6 +33,12 @@ impl HealthMonitor {
         self.directory.own.get_delay() > SLOW_FACTOR * self.get_peer_delay()
     }
 
+    /// Returns whether commits wait for so long that neither a backlog nor a timely probe excuses it.
+    fn has_overdue_commits(&self) -> bool {
+        let is_waiting = !self.log.get_stalled_time().is_zero() && !self.log.is_throttled();
+        is_waiting && self.log.get_latency() >= MAX_TIMEOUT / 3
+    }
+
     /// Imports, scans, moves and recoveries fill any link, but explain no wait for a core.
     fn may_have_backlog(&self) -> bool {
         let is_recovering = self.runtime.get_monotonic_time() < *self.recovery_end.lock();
@@ -93,8 +99,8 @@ impl HealthMonitor {
             while !own.is_slow() {
                 runtime.sleep(PING_INTERVAL).await;
                 late_count = late_count.saturating_add_signed(if self.is_late() { 1 } else { -1 });
-                let timeout = if self.may_have_backlog() { BACKLOG_TIMEOUT } else { PING_INTERVAL };
-                if PING_INTERVAL * late_count > timeout {
+                let may_wait = self.may_have_backlog() && !self.has_overdue_commits();
+                if late_count > 1 && (!may_wait || PING_INTERVAL * late_count > BACKLOG_TIMEOUT) {
                     self.drain_if_slow().await;
                     late_count = 0;
                 }
@@ -147,11 +153,13 @@ impl HealthMonitor {
         // A backlog in the sockets outlasts the suspension of its transfers.
         let get_interval =
             || if self.may_have_backlog() { MAX_TIMEOUT / ROUND_COUNT } else { MIN_ROUND_DURATION };
-        let is_timely = |delay| delay <= SLOW_FACTOR * *peer_delay.lock();
+        let is_timely =
+            |delay| delay <= SLOW_FACTOR * *peer_delay.lock() && !self.has_overdue_commits();
         let run_probe = |_| self.run_probe(COMMIT, size, MIN_TIMEOUT);
-        let own_results = self.repeat_attempts(false, get_interval, run_probe);
+        let own_results = self.repeat_attempts(1, get_interval, run_probe);
         let own_success = own_results.any(|delay| ready(delay.is_some_and(is_timely)));
-        let peer_results = self.repeat_attempts(true, get_interval, |round| {
+        // A second probe keeps the rounds going beside a late reply. With more, hangs would not stop this side too.
+        let peer_results = self.repeat_attempts(2, get_interval, |round| {
             let (load, peer) = (self.directory.own.get_load(), self.find_fastest_peer());
             // A queue shows a worse link only if this node sends no more than the peer.
             let is_busier = self.may_have_backlog() || peer.iter().any(|p| load > p.get_load());

@@ -17,7 +17,6 @@ use crate::control::{
     PingResult, ROUND_COUNT, Tally, Votes,
 };
 use crate::health::HealthMonitor;
-use crate::messenger::Messenger;
 use crate::probe::Objects;
 use crate::protocol::ControlRequest;
 use crate::sealer::Sealer;
@@ -30,8 +29,7 @@ const MAX_SAMPLE_SIZE: usize = 48;
 pub(crate) struct Watcher {
     pub runtime: Runtime,
     pub directory: Arc<Directory>,
-    pub messenger: Arc<Messenger>,
-    pub health_monitor: Arc<HealthMonitor>,
+    pub health: Arc<HealthMonitor>,
     pub sealer: Arc<Sealer>,
     /// When the latest ping of a peer has arrived, and for how long such pings have while this node got no reply.
     pub pinged_times: Mutex<(Duration, Duration)>,
@@ -82,7 +80,7 @@ impl Watcher {
     async fn ping(self: Arc<Self>, member: Arc<Member>) {
         let send_time = self.runtime.get_monotonic_time();
         self.start_due_check(&member);
-        let result = self.messenger.ping(&member, MAX_TIMEOUT).await;
+        let result = self.health.messenger.ping(&member, MAX_TIMEOUT).await;
         member.detector.lock().record_ping(result, self.runtime.get_elapsed_time(send_time));
         self.start_due_check(&member);
     }
@@ -163,7 +161,7 @@ impl Watcher {
             let (mut tally, step) = (Tally::default(), (Method::Put, get_test().1));
             let mut is_still = directory.read_heartbeat(target).await == heartbeat;
             while is_still && !tally.is_conclusive() {
-                let probe = self.health_monitor.run_probe(step, MIN_PROBE_BYTES, MAX_TIMEOUT);
+                let probe = self.health.run_probe(step, MIN_PROBE_BYTES, MAX_TIMEOUT);
                 let (latency, ()) = join(probe, self.runtime.sleep(MIN_ROUND_DURATION)).await;
                 tally.record_probe(latency.is_some(), self.runtime.get_monotonic_time());
             }
@@ -195,7 +193,7 @@ impl Watcher {
         let (target, address) = (target.incarnation, target.address.clone());
         let request = &ControlRequest::Vote { target, address };
         let calls = witnesses.iter().map(|witness| async move {
-            (self.messenger.call_control::<bool>(witness, request.clone()).await, witness)
+            (self.health.messenger.call_control::<bool>(witness, request.clone()).await, witness)
         });
         let mut replies =
             FuturesUnordered::from_iter(calls).take_until(self.runtime.sleep(2 * CHECK_TIME));
@@ -221,6 +219,6 @@ impl Watcher {
             return false;
         }
         let Some(member) = self.directory.add_member(target, address) else { return false };
-        self.messenger.ping(&member, CHECK_TIME).await.is_reply()
+        self.health.messenger.ping(&member, CHECK_TIME).await.is_reply()
     }
 }

@@ -94,7 +94,11 @@ pub async fn run_lost_catalog_block() -> Result<(), Failure> {
     cluster.machines[0].kill();
     cluster.machines[0].disk.erase();
     sleep(Duration::from_secs(1)).await;
-    let block = choose_item(&Vec::from_iter(&read_manifest().catalog.blocks)).clone();
+    // A manifest that was in flight at the kill can have taken a database out of the catalog.
+    let manifest = read_manifest();
+    let mut blocks = Vec::from_iter(&manifest.catalog.blocks);
+    blocks.retain(|block| manifest.databases.iter().all(|entry| entry.name != block.first_name));
+    let block = choose_item(&blocks).clone();
     let key = format_pack_key(shard, block.pack);
     let backup = cluster.store.get_object(&key).map(|object| object.bytes);
     cluster.store.replace_object(&key, None);

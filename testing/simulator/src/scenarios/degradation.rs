@@ -259,6 +259,47 @@ pub async fn run_starved_node_after_stall() -> Result<(), Failure> {
     .await
 }
 
+/// A zone vanishes with its bucket, and one survivor becomes slow at the same time. It must be found slow within
+/// 6 s. Each step of its hand-over then takes up to a second.
+pub async fn run_slow_survivor_of_zone_loss() -> Result<(), Failure> {
+    run_script(configure_cluster(6).with_zones(), async |cluster| {
+        cluster.measure_p99(PERIOD).await?;
+        let _cuts = cluster.cut_zone(2);
+        cluster.list_zone_machines(2).iter().for_each(|machine| machine.kill());
+        let cause = random::choose_item(&["processor", "link", "batches"]);
+        let degrade_node = async {
+            if cause == "processor" {
+                return Degradation::Starvation.apply(cluster, 0).await;
+            }
+            // Gradually, since a second without a response would fence it.
+            for (delay_ms, duration) in [(300, Duration::from_secs(1)), (1000, 2 * PERIOD)] {
+                let delay = Effect::Delay(Duration::from_millis(delay_ms));
+                let _delay = cluster.intercept_store(Phase::Request, delay, move |request| {
+                    request.machine == 0 && (cause == "link" || request.is_real_upload("log/"))
+                });
+                sleep(duration).await;
+            }
+        };
+        let check_drain = async {
+            drop(cluster.start_load(Duration::from_secs(6)).await);
+            require(require_no_slow_node().is_err(), || {
+                format!("no node is slow with cause={cause}")
+            })?;
+            drop(cluster.start_load(Duration::from_secs(6)).await);
+            let shard_count = cluster.machines[0].get_shard_count();
+            require(shard_count == 0, || format!("shard_count={shard_count} with cause={cause}"))
+        };
+        let result = match select(pin!(check_drain), pin!(degrade_node)).await {
+            futures::future::Either::Left((result, _)) => result,
+            futures::future::Either::Right(_) => unreachable!("the delay outlasts the check"),
+        };
+        cluster.machines[0].get_process().inspect(|process| process.id.resume());
+        result?;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
 /// A node's process stops again and again, each time for less than the timeout of its pings. It must be drained.
 pub async fn run_repeated_pauses() -> Result<(), Failure> {
     run_script(configure_cluster(3), async |cluster| {

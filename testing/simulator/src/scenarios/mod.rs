@@ -459,6 +459,8 @@ pub enum Scenario {
     WakeWithClosedConnections,
     /// A process stops for up to 450 ms at a time.
     RepeatedPauses,
+    /// A node becomes slow as another zone is lost.
+    SlowSurvivorOfZoneLoss,
     /// One node is slow while the store refuses 3% of all requests.
     SlowNodeDuringLightThrottling,
     /// The same after throttling.
@@ -828,6 +830,7 @@ impl Scenario {
             Self::WakeWithClosedConnections => {
                 failure_rule::run_wake_with_closed_connections().await
             }
+            Self::SlowSurvivorOfZoneLoss => degradation::run_slow_survivor_of_zone_loss().await,
             Self::RepeatedPauses => degradation::run_repeated_pauses().await,
             Self::StarvedNodeAfterStall => degradation::run_starved_node_after_stall().await,
             Self::VerySlowNodeAfterStall => degradation::run_very_slow_node_after_stall().await,

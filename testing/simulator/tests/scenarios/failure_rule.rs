@@ -45,6 +45,11 @@ fn node_whose_process_stops_again_and_again_is_drained() {
 }
 
 #[test]
+fn loss_of_a_zone_does_not_hide_a_slow_survivor() {
+    assert_seeds_pass(Scenario::SlowSurvivorOfZoneLoss, 8);
+}
+
+#[test]
 fn light_throttling_does_not_hide_a_slow_node() {
     assert_seeds_pass(Scenario::SlowNodeDuringLightThrottling, 2);
 }
