@@ -10,6 +10,8 @@
 | Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |
 | Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](bugs/quadratic-compilation.md), [alter-column-violation-count.md](bugs/alter-column-violation-count.md), [alter-column-beside-many-orphans.md](bugs/alter-column-beside-many-orphans.md) |
 | Shedding after throttling | [slow-node-after-a-stall.md](bugs/slow-node-after-a-stall.md) |
+| A takeover after moves | Planned moves may fill half of the limit on inherited bytes, and only a snapshot frees it. Seed 17 of `takeover-behind-checkpoints` had such a move. `takeover-after-moves` forces one |
+| Hangs above 2 MiB, or of most requests | [one-failure-rule.md](one-failure-rule.md). Larger probes would fill a slow link, and any success ends a check |
 | Nearly full links | [hedges-on-a-full-link.md](bugs/hedges-on-a-full-link.md) |
 | The sum of the memory limits | [sum-of-memory-limits.md](bugs/sum-of-memory-limits.md) |
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](bugs/delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](bugs/websocket-commit-behind-waiting-requests.md) |

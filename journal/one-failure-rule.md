@@ -42,9 +42,31 @@ The store's client reports progress by method and directory, so no caller can hi
 | A watcher voted by the silence of its earlier pings | Of two nodes, the one with the tie-breaker woke from a pause and fenced the other, in 31 of 31 independent trials | It pings the suspect during each poll |
 | The strict health check failed after 4 rounds | With 60% of the PUTs reset, nodes failed it now and then | After an error it takes 3 s |
 
+## One comparison for slow nodes too
+
+The count covers `health.rs`, `slowness.rs`, `probe.rs`, `heartbeat.rs`, `watcher.rs`, `control/detector.rs` and `control/tally.rs`, without tests, and the tuned constants that have a name in them.
+
+| Version | Lines | Constants |
+|---|---|---|
+| Six rules | 1,869 | |
+| One rule for stalls, and rounds of their own for slow nodes | 1,446 | 22 |
+| Silence counted in pings, and one score for slow nodes (not kept; it passed the same short scenarios) | 1,059 | 14 |
+| The same tally for [slow nodes](slow-nodes.md) | 935 | 14 |
+
+The crate's other files have 5 more lines than before. Numbers that remain inline: the weight 1/8 of a wake delay and its factor 3, two slow probes at a time, the factors of the probation,
+and fractions or multiples of the constants. Two former constants, the sweep's delay and the longest recovery, are now twice `LONG_TIMEOUT`, and the rate of an inherited backlog is the pacer's.
+
+| Version | Observation | Change |
+|---|---|---|
+| Silence is the time since the last reply, and a poll adds one ping | Of two nodes, one woke after 3 s, that ping failed at once (probably on a connection that had timed out), and it fenced the other, in 2 of 3 independent trials | Silence is the number of pings sent. In 17 independent pauses of 0.55-6 s, the healthy node was never fenced |
+| A process remembers the sizes at which it has failed | A new process took shards once | Each join uploads and downloads 2 MiB in each kind of bucket. That takes about 50 ms. On links of 7 MB/s a join took 1.7 s |
+| The log's backoff is reset only after a stall of the probes | With 20-40% of all nodes' requests hanging, a log had no success for 2.4 s, and its node was fenced in 2 of 6 seeds | Each successful probe resets it, once the log has stalled for 0.6 s |
+
+A hang of only large downloads in one other directory, such as `segments`, now fences a node after each join. A path that loses large transfers does not select by directory.
+
 ## Costs
 
-A join makes 18 small requests and their deletion. A stall of one kind of request is now tolerated for about 1 s, as a stall of all kinds was, where it had 6 s.
+A join makes 18 requests, four of them of 2 MiB, and their deletion. A stall of one kind of request is now tolerated for about 1 s, as a stall of all kinds was, where it had 6 s.
 
 ## Real processes
 

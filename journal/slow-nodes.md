@@ -6,7 +6,7 @@ Slow-node control had 770 lines and about 20 constants: three windows of samples
 kinds of probes, six weights with a floor, and a capacity that peers remembered by address. [Placement](placement.md) describes it. Each of its exceptions
 had been added for one seed, and two seeds still passed only by timing.
 
-## Decision
+## Second design
 
 It has the shape of [the failure rule](one-failure-rule.md): the suspect and its peers send **the same probe at the same time**, in rounds.
 A slow node is suspended like an impaired one, so placement has no weights. `docs/membership.md` has the rule.
@@ -19,7 +19,7 @@ A slow node is suspended like an impaired one, so placement has no weights. `doc
 | The capacity remembered for the next incarnation | A check before each join |
 | Five lengths of slowness, and a margin from three delays | Three times a peer for 1 s, or 30 times for 5 s during a recovery |
 
-Detection and health now have 1,323 lines without tests, against 1,745, and 21 tuned constants with a name, against 33 (two of them hold two values, and a few factors are inline). The aim of 935 lines and 14 constants is missed. The pings, the vote, the heartbeat
+Detection and health then had 1,323 lines without tests, against 1,745, and 21 tuned constants with a name, against 33 (two of them hold two values, and a few factors are inline). The aim of 935 lines and 14 constants is missed. The pings, the vote, the heartbeat
 and the failure rule alone have 1,000 lines, and each of their branches has a scenario. The starved processor and the early suspicion have since added about 100 lines.
 
 ## What failed
@@ -43,8 +43,29 @@ All in the simulator, unless stated.
 | The probes are blobs, and the first reply of any peer counts | A stall of all nodes' log uploads, or of half of all requests, drained the only busy node in 7 of 46 independent trials on real processes, and in 12 of 12 seeds | The probes are log objects, and a round is slow only if all fast peers succeed in time |
 | Light throttling starts a recovery of 60 s | A node that slowed down just before the first refusals kept its shards for a minute, in 1 of 16 seeds | 30 s |
 
+## Decision
+
+The second design failed `slow-node-during-light-throttling` in 16 of 120 seeds, did not drain a process that stopped for 450 ms in every 500 ms, and on 15 machines
+kept a survivor with a log latency of 2-3 s for 45 s after the loss of a zone. Its limit of 30 times a peer, and a check that any fast first round ended, explain that by reading.
+
+A slow node is now judged by the tally of stalls: a peer has 16 probes before the node has one within three times the peer's delay. A probe's delay includes the node's
+mean wait for a processor, so a stopped process has no lucky round. A possible backlog changes no limit. It only defers the check by 15 s, and spreads it over 3 s.
+That removed the score, the second limit, the surges, the rule for light throttling and the watch of the foreground pool.
+
+| Version | Observation | Change |
+|---|---|---|
+| All peers take turns | With three slow nodes, probes waited on slow peers, and detection took 3 s | The fastest watched peer |
+| The limit is three times the peer's published delay, for both sides | By reading: on a slow link, 64 KiB take nearly that long on the peer too, which leaves no margin | The limit follows the peer's latest probe |
+| Claims start no recovery, or only suspend the transfers | Seed 30 drained returning nodes, and then a receiver in a rolling restart | A recovery in proportion to the inherited bytes, as before |
+| The peer's probes overlap without a limit | With 30% of all requests hanging, a healthy node was drained in 2 of 3 independent runs on real processes | Two at a time on both sides |
+| The timer of 75-125 ms measures the wait for a processor | A process that ran 20 ms in 100 was drained after 4-12 s, against 1.9 s. By calculation, the timer is in phase with that period | Two timers that divide 100 ms at a random point |
+| Only the first of those timers | Stops of 450 ms began after it had fired | Both count |
+| The deferral ends at a log latency of 0.6 s | Seed 30 drained a healthy node on a link of 7 MB/s | 1 s |
+
 ## Costs
 
-- A node that can carry half a share now has none or all. It is tried again after 25 s, 100 s, 7 minutes and then every 27 minutes, and each trial costs the tail a few seconds.
-- A round counts for at most 100 ms, and a fast first round ends a check. So a process that stops for 450 ms in every 500 ms was not drained in 40 s. That is open.
-- The busiest node suspends its paced transfers in a check. So a link that carries its log but not its checkpoints, and is fast for 64 KiB, first makes it give load to others, and is drained only once a peer is busier.
+- A node that can carry half a share has none or all. It is tried again after 30 s, 2, 8 and then every 32 minutes, and each trial costs the tail a few seconds.
+- A round needs the process to run. On real processes, stops of 450 ms in every 500 ms were drained after 8.5 s, and of 500 ms in every 700 ms after 3.5 s.
+- A node with more load than the peer suspends its paced transfers in a check. So a link that carries its log but not its checkpoints, and is fast for 64 KiB, is found only while the peer is busier and no write waits.
+- Only the log pool's wait for a processor counts. A full foreground pool may be a tenant's load, which a drain would only move.
+- A node that saw too few requests to notice a short throttling has no deferral after it. That failed one seed of `backlog-after-throttling` in one build.

@@ -123,7 +123,7 @@ impl Cluster {
         cluster
     }
 
-    /// All periodic parts of failure detection share one wake-up.
+    /// All periodic parts of failure detection share one task.
     async fn watch_health(self: Arc<Self>) {
         loop {
             self.watcher.start_pings();

@@ -202,6 +202,9 @@ impl HealthMonitor {
         });
         let own_success = own_results.any(|latency| {
             lock_check().has_error |= latency.is_none();
+            if step == COMMIT && latency.is_some() && log.get_stalled_time() >= MIN_TIMEOUT {
+                log.reset_backoff(self.get_stall_time(step) >= MIN_TIMEOUT);
+            }
             ready(latency.is_some() && trusts_probes)
         });
         let peer_results = self.repeat_attempts(max_count, get_interval, |round| {
@@ -217,9 +220,6 @@ impl HealthMonitor {
             ready(self.get_progress(step, size).success_count != success_count)
         });
         select(own_success.boxed(), real_success.boxed()).await;
-        if step == COMMIT && self.get_stall_time(step) >= MIN_TIMEOUT {
-            log.reset_backoff();
-        }
         if self.checks.lock().remove(&step).is_some_and(|check| check.tally.is_conclusive()) {
             tracing::info!(?step, "the requests of this node make progress again");
         }

@@ -57,18 +57,18 @@ impl HealthMonitor {
         peers.take(WATCHED_MEMBER_COUNT).min_by_key(|peer| peer.get_delay()).cloned()
     }
 
-    /// Sleeps for about `PING_INTERVAL`, and publishes this node's delay.
+    /// Sleeps for `PING_INTERVAL`, and publishes this node's delay.
     pub async fn take_sample(&self) {
         let Self { runtime, directory, store, log, .. } = self;
-        // A fixed interval could stay in phase with the period of a CPU quota.
-        let interval = PING_INTERVAL * (75 + (runtime.generate_random_u64() % 50) as u32) / 100;
-        let due_time = runtime.get_monotonic_time() + interval;
-        runtime.sleep(interval).await;
+        // The first timer meets every phase of a CPU quota, whose usual period is this interval.
+        let first_part = PING_INTERVAL * (runtime.generate_random_u64() % 100) as u32 / 100;
+        let due_time = runtime.get_monotonic_time() + PING_INTERVAL;
+        runtime.sleep(first_part).await;
+        runtime.sleep(PING_INTERVAL - first_part).await;
         // The limit keeps one pause of the process from counting for long.
-        let wake_delay = runtime.get_elapsed_time(due_time).min(PING_INTERVAL);
+        let wake_delay = (runtime.get_elapsed_time(due_time) / 2).min(PING_INTERVAL);
         let log_latency = log.get_latency().max(self.get_stall_time(COMMIT));
-        let must_return =
-            directory.own.is_slow() && !directory.get_view().allows_slowness(&directory.own);
+        let must_return = !directory.get_view().allows_slowness(&directory.own);
         directory.own.update_state(|state| {
             state.wake_delay = (7 * state.wake_delay + wake_delay) / 8;
             state.log_latency = log_latency;
@@ -156,9 +156,9 @@ impl HealthMonitor {
         let is_timely =
             |delay| delay <= SLOW_FACTOR * *peer_delay.lock() && !self.has_overdue_commits();
         let run_probe = |_| self.run_probe(COMMIT, size, MIN_TIMEOUT);
-        let own_results = self.repeat_attempts(1, get_interval, run_probe);
+        // Each side gets past one hanging probe. More at once would fill a slow link.
+        let own_results = self.repeat_attempts(2, get_interval, run_probe);
         let own_success = own_results.any(|delay| ready(delay.is_some_and(is_timely)));
-        // A second probe keeps the rounds going beside a late reply. With more, hangs would not stop this side too.
         let peer_results = self.repeat_attempts(2, get_interval, |round| {
             let (load, peer) = (self.directory.own.get_load(), self.find_fastest_peer());
             // A queue shows a worse link only if this node sends no more than the peer.

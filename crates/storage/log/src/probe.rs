@@ -62,12 +62,14 @@ impl Log {
         self.buckets.get_upload_latencies()
     }
 
-    /// Call it when a probe has shown the end of a stall, during which the repeats of batches have become rare.
-    /// It also restarts the time of `get_stalled_time`.
-    pub fn reset_backoff(&self) {
+    /// Call it when a probe has succeeded while the log is stalled, so that the log gets as many attempts as the probes.
+    /// If `has_outage_ended`, the probes have stalled too, and the time of `get_stalled_time` restarts.
+    pub fn reset_backoff(&self, has_outage_ended: bool) {
         let mut state = self.state.lock();
         state.batcher.reset_backoff();
-        state.progress_time = self.runtime.get_monotonic_time();
+        if has_outage_ended {
+            state.progress_time = self.runtime.get_monotonic_time();
+        }
         self.upload_signal.notify_one();
     }
 

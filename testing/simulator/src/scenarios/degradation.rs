@@ -305,7 +305,7 @@ pub async fn run_repeated_pauses() -> Result<(), Failure> {
     run_script(configure_cluster(3), async |cluster| {
         let machine = &cluster.machines[0];
         let process = machine.get_process().ok_or("node 0 has no process".to_owned())?.id;
-        let (pause_ms, run_ms) = random::choose_item(&[(450, 50), (450, 200), (300, 30)]);
+        let (pause_ms, run_ms) = random::choose_item(&[(450, 50), (450, 200), (300, 30), (80, 20)]);
         cluster.measure_p99(PERIOD).await?;
         let repeat_pauses = async {
             loop {
@@ -408,6 +408,22 @@ pub async fn run_shared_delay_beside_idle_peers() -> Result<(), Failure> {
         let result = require_no_slow_node();
         drop(fault);
         result
+    })
+    .await
+}
+
+/// For a minute, a share of all nodes' requests hangs. No node may count as slow.
+pub async fn run_shared_partial_hang() -> Result<(), Failure> {
+    run_script(configure_cluster(3), async |cluster| {
+        cluster.measure_p99(RECOVERY_TIME).await?;
+        let probability = random::choose_item(&[0.2, 0.3, 0.4]);
+        let hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |_| {
+            random::generate_bool(probability)
+        });
+        let load = cluster.start_load(6 * PERIOD).await;
+        let result = require_no_slow_node();
+        hang.discard_messages();
+        result.and(load.await).and(cluster.require_no_fencing())
     })
     .await
 }

@@ -143,6 +143,20 @@ pub async fn run_fault_of_one_kind() -> Result<(), Failure> {
     .await
 }
 
+/// 90% of one node's requests hang. No write through another node may take over 3 s.
+pub async fn run_hang_of_most_requests() -> Result<(), Failure> {
+    run_on_random_layout(3, 16, async |cluster, _| {
+        let index = cluster.find_owner(0)?.index;
+        let _hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == index && random::generate_bool(0.9)
+        });
+        let latency =
+            measure_writes(cluster, Target::AnyExcept(index), Duration::from_secs(12)).await?;
+        require_duration("a write", latency, Duration::from_secs(3))
+    })
+    .await
+}
+
 /// Some or all requests of one kind hang or fail on all nodes, of which only one has commits. No node may be fenced.
 pub async fn run_shared_fault_of_one_kind() -> Result<(), Failure> {
     run_on_random_layout(random::choose_item(&[2, 3, 5]), 1, async |cluster, layout| {

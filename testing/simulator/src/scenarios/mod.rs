@@ -341,6 +341,8 @@ pub enum Scenario {
     RestartWithHangingLargeDownloads,
     /// Only uploads that are larger than any probe hang. It fails, since the probes succeed.
     HangAboveProbeSize,
+    /// 90% of one node's requests hang. It fails, since the few successes delay its replacement.
+    HangOfMostRequests,
     /// One of two nodes pauses briefly, and then for good.
     PauseAfterShortPauses,
     /// PUTs take 150 ms, and heartbeats must stay at one a second.
@@ -459,6 +461,8 @@ pub enum Scenario {
     WakeWithClosedConnections,
     /// A process stops for up to 450 ms at a time.
     RepeatedPauses,
+    /// 20-40% of all requests hang on all nodes.
+    SharedPartialHang,
     /// A node becomes slow as another zone is lost.
     SlowSurvivorOfZoneLoss,
     /// One node is slow while the store refuses 3% of all requests.
@@ -714,6 +718,7 @@ impl Scenario {
                 failure_rule::run_hanging_large_downloads(true).await
             }
             Self::HangAboveProbeSize => failure_rule::run_hang_above_probe_size().await,
+            Self::HangOfMostRequests => failure_rule::run_hang_of_most_requests().await,
             Self::HangingLargeRequests => failure_rule::run_hanging_large_requests().await,
             Self::HangingRequestedSnapshot => failure_rule::run_hanging_requested_snapshot().await,
             Self::PauseAfterShortPauses => failure_rule::run_pause_after_short_pauses().await,
@@ -831,6 +836,7 @@ impl Scenario {
                 failure_rule::run_wake_with_closed_connections().await
             }
             Self::SlowSurvivorOfZoneLoss => degradation::run_slow_survivor_of_zone_loss().await,
+            Self::SharedPartialHang => degradation::run_shared_partial_hang().await,
             Self::RepeatedPauses => degradation::run_repeated_pauses().await,
             Self::StarvedNodeAfterStall => degradation::run_starved_node_after_stall().await,
             Self::VerySlowNodeAfterStall => degradation::run_very_slow_node_after_stall().await,

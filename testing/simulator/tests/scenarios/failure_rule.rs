@@ -40,6 +40,13 @@ fn node_whose_largest_uploads_hang_is_drained() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a few successes delay the replacement of a node")]
+fn hang_of_most_requests_delays_no_write_for_over_3_s() {
+    let failure_count = count_failures(Scenario::HangOfMostRequests, 6, "a write");
+    assert_eq!(failure_count, 0, "known issue: a few successes delay the replacement of a node");
+}
+
+#[test]
 fn node_whose_process_stops_again_and_again_is_drained() {
     assert_seeds_pass(Scenario::RepeatedPauses, 6);
 }
@@ -47,6 +54,11 @@ fn node_whose_process_stops_again_and_again_is_drained() {
 #[test]
 fn loss_of_a_zone_does_not_hide_a_slow_survivor() {
     assert_seeds_pass(Scenario::SlowSurvivorOfZoneLoss, 8);
+}
+
+#[test]
+fn shared_hang_of_some_requests_drains_no_node() {
+    assert_seeds_pass(Scenario::SharedPartialHang, 6);
 }
 
 #[test]
