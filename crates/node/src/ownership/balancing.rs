@@ -139,8 +139,8 @@ impl Balancer {
     }
 
     async fn balance_shards(self: Arc<Self>) {
-        // The last time at which load alone gave no reason for a move.
-        let mut even_load_time = self.runtime.get_monotonic_time();
+        // Since when load alone has been a reason for a move.
+        let mut imbalance_time = None;
         loop {
             self.runtime.sleep_with_jitter(ROUND_INTERVAL).await;
             let own = self.compute_usage(&self.list_shard_loads());
@@ -153,9 +153,8 @@ impl Balancer {
             let (placement, seed) =
                 (self.create_placement(&[own]), self.runtime.generate_random_u64());
             metrics::gauge!("flotilla_excess_cost").set(placement.get_excess_cost(&own));
-            if !placement.has_imbalance() || !placement.has_even_counts() {
-                even_load_time = self.runtime.get_monotonic_time();
-            }
+            imbalance_time = (placement.has_imbalance() && placement.has_even_counts())
+                .then(|| imbalance_time.unwrap_or_else(|| self.runtime.get_monotonic_time()));
             let receiver = placement.find_receiver(&own, seed);
             if let Some(receiver) = receiver.and_then(|receiver| self.cluster.get_member(receiver))
             {
@@ -177,7 +176,7 @@ impl Balancer {
             let mut requests = placement.plan_requests(&own, is_fresh, seed);
             // The members' loads are of different moments, so a step in all of them looks like an imbalance until
             // the figures from before it are no longer recent.
-            if placement.has_even_counts() && is_recent(&even_load_time) {
+            if placement.has_even_counts() && imbalance_time.as_ref().is_none_or(is_recent) {
                 requests.retain(|(_, request)| request.is_relief);
             }
             let calls =
