@@ -62,6 +62,9 @@ That removed the score, the second limit, the surges, the rule for light throttl
 | Only the first of those timers | Stops of 450 ms began after it had fired | Both count |
 | The deferral ends at a log latency of 0.6 s | Seed 30 drained a healthy node on a link of 7 MB/s | 1 s |
 
+An independent model tester then repeated both findings on real processes, at a load average of 160-190. Seven runs of 110 s with 30-50% of all requests hanging
+found no node slow and fenced none. In one, the check of large uploads drained a healthy node for 4 s. Stops of 80 ms in every 100 ms were drained after 2.1 and 2.2 s.
+
 ## Costs
 
 - A node that can carry half a share has none or all. It is tried again after 30 s, 2, 8 and then every 32 minutes, and each trial costs the tail a few seconds.
