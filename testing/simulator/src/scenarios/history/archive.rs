@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::get_database_name;
-use flotilla_format::archive::TIMELINE_KEY;
+use flotilla_format::archive::{BaseKey, TIMELINE_KEY};
 use flotilla_format::keys::CLUSTER_KEY;
 use flotilla_format::{DatabaseName, DatabaseSettings, ShardId};
 use flotilla_node::{Operation, Timestamp};
@@ -224,7 +224,7 @@ async fn run_live_drill(
     cluster: &Rc<Cluster>,
     bucket: usize,
 ) -> Result<Option<(RecoveryReport, Databases)>, String> {
-    let (prefix, start_time) = (format_bucket_key(Some(ARCHIVE_BUCKET), ""), executor::get_time());
+    let prefix = format_bucket_key(Some(ARCHIVE_BUCKET), "");
     let objects = cluster.store.list_objects(&prefix).into_iter();
     let keys = BTreeSet::from_iter(objects.map(|object| object.key[prefix.len()..].to_owned()));
     let keys = Arc::new(Mutex::new(keys));
@@ -237,13 +237,15 @@ async fn run_live_drill(
         Ok(recovered) => return Ok(Some(recovered)),
         Err(error) => error,
     };
-    let outlasts_retention =
-        executor::get_time() - start_time > cluster.config.node.history_retention;
+    // Only such a base lets anything expire. It may have arrived late, during the drill.
+    let expiry_time = get_true_unix_time().saturating_sub(cluster.config.node.history_retention);
+    let mut bases = Vec::from_iter(keys.lock().iter().filter_map(|key| BaseKey::parse_key(key)));
+    bases.retain(|base| Duration::from_millis(base.time_ms) <= expiry_time);
     match &error {
         RecoveryError::NoBase(_) => Ok(None),
         RecoveryError::Page(PageError::Object(ObjectError::Missing(key)))
             if [TIMELINE_KEY, CLUSTER_KEY].contains(&key.as_str())
-                || outlasts_retention && keys.lock().contains(key) =>
+                || !bases.is_empty() && keys.lock().contains(key) =>
         {
             Ok(None)
         }
