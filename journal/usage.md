@@ -17,7 +17,7 @@ never count twice, and be listed for millions of databases, also deleted ones.
 
 Those that were not built were rejected on paper. Totals merge by their maximum, so a copy may be applied any number of times, and need never be deleted in time. They pass through three stages, none of which loads a database:
 
-1. *Unlogged*, in memory and in the report. The claim after a failure reads the report beside the sealed node record, and puts its shard's part in the manifest that it writes anyway. So a second failure needs no earlier report.
+1. *Unlogged*, in memory and in the report. The claim after a failure reads the report beside the sealed node record, and puts its shard's part in the manifest that it writes anyway. So a second failure needs no earlier report. A report that is corrupt, or 1.5 s later than that record, is dropped, with the totals since the shard's last snapshot.
 2. *In the shard*, with any snapshot that something else has caused. A record gets them there at once: for a move, a deletion, a caller who asks for them, and beyond 16,384 databases, which bounds the report at about 700 KB.
    The manifest lists the totals of catalog databases beside the catalog, and the replay of such a record reads no block.
 3. *In the catalog*, when a block is rewritten anyway, or once a manifest lists 128. A request may still be reading the old block then, so its totals stay in memory for one more round.
@@ -46,7 +46,7 @@ and subtracts a reading that was at most 0.5 ms old at its start, as if the thre
 
 ## Cost
 
-Release builds with and without usage and replicas, under callgrind, with 16 clients on 16 databases of one node. The counts are instructions for each request.
+These figures are from the design with periodic records and wall time. Release builds with and without usage and replicas, under callgrind, with 16 clients on 16 databases of one node. The counts are instructions for each request.
 
 | | Without | With |
 |---|---|---|
@@ -57,4 +57,4 @@ Release builds with and without usage and replicas, under callgrind, with 16 cli
 The process needs at least 107,000 for a read, more in a slower run, so the 2,000 are up to 1.9%. About 450 of them are in the functions of this feature; the rest was not traced. Callgrind does not see the two system calls. A record takes about 11,000.
 
 `flotilla-load long-tail --local 1 --databases 2000 --active 400 --commit-rate 300 --import-concurrency 0 --tail-databases 200000 --duration 150s --node-flags "--shard-count 25 --disk-cache 1GiB --core-count 4 --history-retention=1m"`
-reads 400 idle databases a second, each of which now passes through the manifest. In one run of each build on a saturated machine, uploaded bytes for each payload byte rose from 3.16 to 3.45, and store writes for each commit stayed at 1.04.
+reads 400 idle databases a second, each of which then passed through the manifest. In one run of each build on a saturated machine, uploaded bytes for each payload byte rose from 3.16 to 3.45, and store writes for each commit stayed at 1.04.

@@ -19,7 +19,7 @@ use futures::future::{join, try_join};
 use crate::release::check_epoch;
 use crate::replica::compute_buffer_bytes;
 use crate::snapshot::StoredSnapshot;
-use crate::usage::claim_reported_usage;
+use crate::usage::{claim_reported_usage, read_usage_beside};
 use crate::watermark::{StoredWatermark, check_version};
 use crate::{Grant, Replica, Shard, ShardContext};
 
@@ -125,9 +125,9 @@ pub async fn claim_shard(
             _ if current.value.owner == Some(context.incarnation) => context.locate_own_records(id),
             (Some(_), Some(grant)) => Some(grant.log.clone()),
             (Some(reader), None) => {
-                let (log, report) =
-                    join(locate_sealed_records(reader, id), reader.read_usage()).await;
-                usage_report = Some(report);
+                let log;
+                (log, usage_report) =
+                    read_usage_beside(context, reader, locate_sealed_records(reader, id)).await;
                 match log? {
                     None if replica.take().is_some() => {
                         current = store.read_value(&key).await?;

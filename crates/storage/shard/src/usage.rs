@@ -4,6 +4,7 @@
 //! takes from there. They join the shard's contents with any snapshot, or with a record. No step loads a database.
 
 use std::ops::RangeBounds;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,9 +13,11 @@ use flotilla_format::{
     Change, DatabaseId, DatabaseName, Manifest, ShardId, StoredFormat, Usage, UsageReport,
     UsageTotals,
 };
+use flotilla_log::LogReader;
 use flotilla_runtime::Pool;
 use flotilla_store::{PutCondition, PutOutcome};
-use futures::future::join;
+use futures::FutureExt;
+use futures::future::{Either, join, select};
 
 use crate::contents::ShardContents;
 use crate::shard::ShardState;
@@ -25,6 +28,8 @@ use crate::{OwnedShards, Shard, ShardContext};
 const IDLE_BYTES_PER_REPORTED_DATABASE: u64 = 2048;
 /// The excess is logged in this many parts in each period. One burst would delay commits.
 const EXCESS_CHECKS_PER_PERIOD: u32 = 32;
+/// How long a claim waits for a report once the store has answered its other reads.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) struct UnloggedUsage {
@@ -48,6 +53,25 @@ impl ShardContents {
         usage.iterate_totals().for_each(|(name, id, totals)| self.raise_usage(name, id, totals));
         for event in self.deletions.iter().filter(|event| !event.is_reversal) {
             self.usage.0.remove(&event.metadata.id);
+        }
+    }
+}
+
+/// Returns the result of `other_reads`, and the report of `reader` unless only that hangs. Service comes before billing.
+pub(crate) async fn read_usage_beside<'a, T>(
+    context: &ShardContext,
+    reader: &'a LogReader,
+    other_reads: impl Future<Output = T>,
+) -> (T, Option<&'a UsageReport>) {
+    match select(pin!(other_reads), reader.read_usage().boxed()).await {
+        Either::Right((report, other_reads)) => (other_reads.await, Some(report)),
+        Either::Left((result, read)) => {
+            let report = context.runtime.run_with_timeout(REPORT_TIMEOUT, read).await;
+            if report.is_none() {
+                let incarnation = reader.get_incarnation();
+                tracing::error!(%incarnation, "dropping a usage report that the store does not deliver");
+            }
+            (result, report)
         }
     }
 }

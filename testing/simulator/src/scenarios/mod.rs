@@ -255,6 +255,8 @@ pub enum Scenario {
     ReadsOfIdleDatabases,
     /// Usage totals stay exact through the catalog, deletions, drains and kills after a report.
     UsageThroughCatalog,
+    /// A takeover cannot read the usage report of the killed node.
+    HangingUsageReport,
     /// Merges stall during a database's last writes.
     IdleAfterStalledMerges,
     /// The same, and its owner is killed.
@@ -645,6 +647,7 @@ impl Scenario {
             Self::SlowRepairDuringDrain => idle_databases::run_slow_repair_during_drain().await,
             Self::ScanOfIdleDatabases => idle_databases::run_scan_of_idle_databases().await,
             Self::ReadsOfIdleDatabases => usage::run_reads_of_idle_databases().await,
+            Self::HangingUsageReport => usage::run_hanging_usage_report().await,
             Self::UsageThroughCatalog => usage::run_usage_through_catalog().await,
             Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 
 use super::damaged_objects::execute_sql;
 use super::idle_databases::{SNAPSHOT_PERIOD, create_catalog, restart_with_empty_cache};
+use super::script::{measure_duration, require_duration};
 use crate::client::{Target, create_request};
 use crate::cluster::Cluster;
 use crate::environment::Method;
@@ -74,6 +75,19 @@ pub async fn run_reads_of_idle_databases() -> Result<(), Failure> {
     }
     check_request_counts(&cluster, &names.into_iter().map(|name| (name, ROUND_COUNT + 1)).collect())
         .await
+}
+
+/// The reads of reports hang, and no other request. The successor of a killed node still serves.
+pub async fn run_hanging_usage_report() -> Result<(), Failure> {
+    let (cluster, names) = create_catalog(2, |_| {}).await?;
+    cluster.start_machines(2).await?;
+    wait_for_report(&cluster).await;
+    let owner = cluster.find_owner(0)?;
+    let _held_reads = cluster.hold_requests(1 - owner.index, Method::Get, "usage/");
+    owner.machine.kill();
+    let (result, duration) = measure_duration(execute_sql(&cluster, &names[0], "SELECT 1")).await;
+    result?;
+    require_duration("the takeover", duration, Duration::from_secs(5))
 }
 
 /// The totals pass through reports, records, manifests and catalog blocks, beside evictions, deletions and new owners.

@@ -137,6 +137,11 @@ fn reads_store_only_a_usage_report_which_survives_two_kills() {
 }
 
 #[test]
+fn takeover_does_without_a_usage_report_that_hangs() {
+    assert_seeds_pass(Scenario::HangingUsageReport, 4);
+}
+
+#[test]
 fn usage_totals_stay_exact_through_the_catalog() {
     assert_seeds_pass(Scenario::UsageThroughCatalog, 24);
 }
