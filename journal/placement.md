@@ -128,3 +128,17 @@ Written bytes count as a request for each 16 KiB. A smaller unit would make one 
 
 The fair share of the other nodes omitted the *whole* cost of a node with a dominant shard. Equal peers were then exactly at their share, and noise decided whether one asked for that node's other shards.
 In 1 of 60 seeds of `dominant-database` none did for 28 s. The share now omits only the dominant shard, and no seed of 60 fails.
+
+## A step in the load
+
+One of three standard runs still moved 11 shards. The nodes' logs of a shorter run showed a likely cause: 37 shards moved for load in the first two seconds of the set-up, with loads such as 399 against 0, and 2,149 against 267. Each node samples its load twice a second at its own moment,
+so a step in an even load looks like an imbalance. The counts were then 375, 344 and 305, and 31 shards moved back 20 s later, when that load had decayed.
+
+While all counts are even, an imbalance must now outlast the age at which a member's figures stop being recent, 2 s. In `load-step`, 5 of 8 seeds move a shard without that, and none of 30 with it.
+
+| Version | Observation |
+|---|---|
+| The time of the average, 5 s | `uneven-commit-sizes` missed its limit |
+| 2 s from the last balanced round | That can be a round before the imbalance. 1 of 30 seeds moved a shard |
+
+A node that sees old figures of members that it does not watch may see an imbalance all the time, and then acts at once, as before. That probably moved one shard among six nodes.

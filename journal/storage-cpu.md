@@ -108,3 +108,15 @@ On 16 cores, checkpoints kept up with 50,000 for six seconds and with 40,000 aft
 ## A wrong measurement
 
 The first profile had 16% in the disk threads. Its cache was on tmpfs, which refuses `RWF_NOWAIT`, so every read of it goes through those threads.
+
+## A later profile
+
+A closed loop of 45 s on 8 cores, with one to five statements, 80% inserts, Zipf exponent 0.8 and no history, fell from 41,700 to 30,500 commits a second, at a mean of 206 µs. Its profile after 33 s was flat:
+background threads 17%, the cache disk 6%, and storage code in the foreground about 19%. The largest items are LZ4, with 4.3% for layers and 2.5% for records, and copies. A third of the 14.5 GB of layers were merges.
+
+| Change | Its share of the profile |
+|---|---|
+| The first request after a snapshot checks only the first blocks of a large database's layers, instead of all | Lookups of blocks fell from 0.5% to 0.2% |
+| Writes to the cache file wait for a mutex, instead of spinning on the kernel's inode lock | The spinning, 0.7%, is gone |
+
+The run with both had 33,000 commits a second against 36,300, at another time on a saturated machine, so the rate shows no gain. No write waited for the budget in it, against 3,503; it also had [the repeat of stalled segments](write-budget.md#a-stalled-segment).

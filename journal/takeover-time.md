@@ -78,3 +78,55 @@ The kill's seal had 13 MB of slots. Five other seals of a kill took 0.3-0.55 s. 
 | The pace of resumed requests grew with its use, like an import's | After a hang all shards are ready at once, and the p99 was 102 ms | A constant pace: 48 ms, measured together with the row above |
 | The window's minimum followed the latency alone | In 1 of 1,580 seeds a node that had started with a faulty clock claimed no shard. Latencies of 0 make the limit 0, which is the probable cause | At least one download |
 | The window applied to all page fetches | 1,500 cold updates of one database took 7 s, against 1.6 s | Only during a takeover. The window was not full in that time: dry runs had stopped, probably because later writes held all their permits. Those are now taken in the order of arrival |
+
+## Single pages, and shorter queues
+
+On real processes, a cold takeover still took 3.7-3.9 s, and bystanders had a p99 of 31-57 ms. The owners' phase traces, in periods of 200 ms after the freeze, and a profile of those seconds showed what they waited for:
+
+| Period | The bystanders' wait | Cause | Change |
+|---|---|---|---|
+| Replay | Store phase of 30-50 ms, in waves | A download of 1 MiB counts in the window, but has only 64 KiB in the link's queue. So the window grew to megabytes, and then admitted that much in small reads | Downloads in the window are split into parts of 64 KiB |
+| Replay | 3.5 ms of queue throughout | The window's target was 1.1 times the log's p90 | The p90 itself |
+| Seal | Median of 21-24 ms on the sealer | Its last segments were not paced | They are awaited uploads |
+| Resumption | Store phase of up to 120 ms | The burst raised the demand and the backlog, which raised the pace, also its own | Both averages stand still, and the inherited backlog waits, for twice the burst's length. The log repeats only overdue records meanwhile |
+| Resumption, cold | Load phase of up to 1.3 s | Whole databases and blocks of 32 KiB, more bytes than all records | While downloads wait for the window, a miss fetches only its page, and only databases up to 64 KiB are fetched whole |
+
+The simulator has the link but no processor time. These are single events of seed 0, in a build with a switch for each change, which held only the slower average during the burst. Times are in ms from the fault.
+
+| Undone | Fault | 90% | Last | Pages (MB) | Bystander p99 |
+|---|---|---|---|---|---|
+| Nothing | Kill | 1,491 | 1,668 | 11 | 22.8 |
+| The lower target | Kill | 1,503 | 1,606 | 13 | **25.7** |
+| Parts | Kill | 1,430 | 1,728 | 14 | 22.3 |
+| The paced seal, here of only 4 MB | Kill | 1,525 | 1,702 | 11 | 21.7 |
+| Resumption at 80% of the pace | Kill | 1,508 | 1,685 | 11 | 21.7 |
+| Nothing | Hang of the log | 2,216 | 2,317 | 29 | 23.8 |
+| Fewer repeats | Hang of the log | 2,231 | 2,319 | 28 | 24.8 |
+| Nothing | Pause, cold | 1,850 | 3,400 | 83 | 29.9 |
+| Single pages | Pause, cold | **3,117** | 3,573 | **167** | 22.6 |
+
+So only single pages and the lower target have a clear gain of their own there. The evidence for parts is from real processes: the waves during the replay, with medians of up to 44 ms, were in the run before that change and in none after it.
+Other cold events of the simulator ended after 2.1-3.2 s, with a p99 of 25-50 ms. In those over 3 s, a few databases were far behind the 90%, for a cause that was not examined.
+
+On real processes, cold pauses took 2.3-3.2 s in ten events of successive builds, one of them over 3 s, against 3.7 s. All ran on 12 cores of a machine whose other 20 were saturated.
+
+### What failed
+
+| Version | Observation | Change |
+|---|---|---|
+| Single pages, with 128 first requests at a time | The cold node ran 139 threads, a fifth of their time went to zeroing fresh huge pages, and bystanders waited 70-250 ms for a core: a p99 of 122-301 ms | 50 at a time, and whole fetches up to two blocks instead of one: 68-115 ms |
+| A limit of 500 ms on the delay of a resumed request | By the code, all further ones resume at once | The pace rises with the square of the queue |
+
+### What still stands in the way
+
+**On real processes the bystanders' p99 did not improve: 30-84 ms after a kill, and 68-134 ms beside a cold successor, which is worse than before.** The replay now keeps them under 25 ms, but the resumption does not.
+A cold successor used to spread it over 2.5 s, and now needs about one. Two causes remain:
+
+- The pace applies when a request arrives. Those that then wait for a page or behind a busy database's write lock reach the log together, with up to 130 ms of queue.
+  Pacing at the write lock, or by the log's bytes in flight, would close that loop. It was not built.
+- A successor needs 2-3.5 cores in that second, for first accesses, dry runs and fresh memory. The two survivors shared eight.
+
+After the kill of a zone, the builds before and after these changes ran back to back, with six nodes on 12 cores. Both kept the bystanders' median at 13 ms during the seal and the replay, and both had 48-62 ms for the 0.8 s of the resumption,
+with 16-83 ms in the upper quartile of the execution phase. Those links are unlimited, so that wait is for cores.
+
+The benchmark's next fault after a cut from the store comes before the node has refilled. A hang of the log in that state, of a node with 1.4-1.5 times its share, took 6.2 s, and 5.0 s in the last build.

@@ -90,3 +90,15 @@ behind, background threads used 0.4-0.5 cores: the limit was the upload rate tha
 A snapshot needed the base of each replayed diff, so one missing pack stopped its shard. Marking the page as lost would
 discard an acknowledged commit, and keeping the diff in the manifest would rewrite it for ever. A layer now stores the
 diff. Snapshots do so whenever the base is not cached, so the path is common, and a takeover's first snapshots fetch less.
+
+## A stalled segment
+
+A group of segments is published when all its uploads have ended, and the store's client repeats a paced upload only after 2 s for each MiB. At 300 MB/s of log, a stall of 300 ms adds 90 MB to the two groups that are usual, and writes pause at 128 MiB.
+
+| Option | Result |
+|---|---|
+| A limit that grows with the log's rate | Not built. It weakens the bound of a takeover |
+| The hedge timer of awaited uploads | Not built. It is three times the last upload, whose time includes its pacing, and so about as long as the stall |
+| Repeat the last upload of five or more, once it has taken half as long again as all others | Chosen. The others show what this link needs, and small groups, as at the standard load, are never repeated |
+
+In `stalled-segment`, 24 MB are published within 300 ms although one upload hangs, and are not without the repeat. Two stalls in one group still wait for the first to end.
