@@ -67,13 +67,19 @@ A step that gets no charge has 256 pages instead, so no pull waits for the memor
 
 ## Measurements
 
-`crates/flotilla/examples/measure_replicas.rs`, with one release node on 6 cores, the standard store and `--history-retention=1m`, once each. Its replicas are arrays of pages, and not the stock clients.
+`crates/flotilla/examples/measure_replicas.rs`, with one release node on 6 cores of a busy host, the standard store and `--history-retention=1m`. Its replicas are arrays of pages, and not the stock clients.
 
-| A database of 1 GB | Turso | libSQL |
+| A database of 1 GB, three runs | Turso | libSQL |
 |---|---|---|
-| Bootstrap, during which the node's anonymous memory stayed at 361 MiB | 3.1 s | 3.1 s |
-| 200 pulls, each after one update: pages | 2 | 2 |
-| Their median and maximum | 9.1 and 11.6 ms | 17.3 and 22.1 ms, for two requests |
+| Bootstrap, in which the node's anonymous memory rose by under 30 MiB | 5.2-5.8 s | 4.8-5.5 s |
+| 200 pulls, each after one update: pages | 2 | 2, and the uncommitted frame |
+| Their median | 8.8-9.6 ms | 9.2-10.2 ms. It was 17.3 ms while the second request needed a confirmation |
+| Their p99, and the maximum of all runs | 12.3-17.0 and 29 ms | 12.2-15.1 and 99 ms |
 
-With the standard load on 10,000 databases for 40 s, the commit p99 was 13.41 ms alone, and 13.47 ms beside 10,000 replicas, half of each kind, that each polled one of those databases once a second.
-The 450,000 polls had no error and a p99 of 16.7 ms. The node's CPU rose from 0.46 to 1.02 cores.
+The standard load on 10,000 databases ran for 40 s alone, and for 40 s beside 10,000 replicas, half of each kind, that each polled one of those databases once a second. No poll failed, and the node's CPU rose from 0.7 to 1.4-1.6 cores.
+
+| Commit p99, and that of a bare PUT | Alone | Beside the replicas |
+|---|---|---|
+| First run | 15.2 and 11.1 ms | 13.8 and 10.4 ms |
+| Second | 15.6 and 11.3 ms | 19.8 and 12.8 ms |
+| Third | 14.9 and 10.8 ms | 14.7 and 10.9 ms |

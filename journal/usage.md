@@ -46,7 +46,10 @@ and subtracts a reading that was at most 0.5 ms old at its start, as if the thre
 
 ## Cost
 
-These figures are from the design with periodic records and wall time. Release builds with and without usage and replicas, under callgrind, with 16 clients on 16 databases of one node. The counts are instructions for each request.
+At 40,000 reads a second on 2,000 databases and 6 cores, the functions of this feature and the thread's clock had 1.0% of 40,000 `perf` samples. That leaves out their share of the entry into system calls, which had 0.3% for all callers,
+and of the monotonic clock, which had 1.1%.
+
+The other figures are from the design with periodic records and wall time. Release builds with and without usage and replicas, under callgrind, with 16 clients on 16 databases of one node. The counts are instructions for each request.
 
 | | Without | With |
 |---|---|---|
