@@ -108,7 +108,7 @@ The simulator has the link but no processor time. These are single events of see
 So only single pages and the lower target have a clear gain of their own there. The evidence for parts is from real processes: the waves during the replay, with medians of up to 44 ms, were in the run before that change and in none after it.
 Other cold events of the simulator ended after 2.1-3.2 s, with a p99 of 25-50 ms. In those over 3 s, a few databases were far behind the 90%, for a cause that was not examined.
 
-On real processes, cold pauses took 2.3-3.2 s in ten events of successive builds, one of them over 3 s, against 3.7 s. All ran on 12 cores of a machine whose other 20 were saturated.
+On real processes, cold pauses took 2.3-3.2 s in nine events of successive builds, one of them over 3 s, against 3.7 s. All ran on 12 cores of a machine whose other 20 were saturated.
 
 ### What failed
 
@@ -130,3 +130,5 @@ After the kill of a zone, the builds before and after these changes ran back to 
 with 16-83 ms in the upper quartile of the execution phase. Those links are unlimited, so that wait is for cores.
 
 The benchmark's next fault after a cut from the store comes before the node has refilled. A hang of the log in that state, of a node with 1.4-1.5 times its share, took 6.2 s, and 5.0 s in the last build.
+
+The manual's rows for 10,000 databases and for two nodes preceded the last change, which delays the inherited backlog.
