@@ -35,7 +35,7 @@ The first suspect was `continues_transaction`, which scanned every body. That wa
 | `opt-level = "s"`, since the code is cold | Pairs: 9% more than level 3 | No |
 | Profile-guided optimization, on thin LTO | Pairs: 6 and 14%; at 10,000 commits/s, 13% | `scripts/build-with-profile` |
 
-- `release` did not get these settings. The simulator catches panics, the test tools stop their nodes on drop, and a clean build takes 5 minutes instead of 2.5.
+- `release` did not get these settings at first. The simulator catches panics, the test tools stop their nodes on drop, and a clean build takes 5 minutes instead of 2.5.
 - No profile is checked in, because its symbol names change with the compiler and with each dependency.
 - Not built: a longer supervisor period (it has 2-4%, but bounds the wait behind a stuck thread), and hyper without reqwest
   (about 1.5%, and it would lose proxies and redirects).
@@ -45,6 +45,20 @@ Three nodes of 3 cores, 10,000 databases each, 20 s, in turn; µs per commit:
 | `0542d15` | `5a7b752` | `1c6b75e` | With `production` | Also profile-guided |
 |---|---|---|---|---|
 | 424, 337, 391 | 498, 465, 525 | 433, 533, 508 | 417, 434, 447 | 330, 354, 425 |
+
+## Direct calls, and aborting in `release`
+
+Rustc omits the procedure linkage table only under full RELRO, and the linker cannot relax the indirect calls that it emits instead. So `.cargo/config.toml` asks rustc for partial RELRO, and the linker for the rest.
+That left 36,000 of 146,000 calls through the global offset table, and `readelf` still shows `BIND_NOW` and `GNU_RELRO`. `RUSTFLAGS` replaces the setting, and `cargo install --git` ignores it.
+`release` now also aborts on a panic, as a node always did. The test tools' processes die with their parent, and the simulator has the profile `simulation`.
+
+Pairs on separate cores did not resolve this. Three clusters of two nodes at the same time on the *same* 12 cores did. µs per standard commit, in four runs of 15 s:
+
+| `65daeae3` | A later commit with `panic = "abort"` | Also with direct calls |
+|---|---|---|
+| 477, 426, 494, 466 | 472, 418, 482, 455 | 457, 410, 472, 451 |
+
+That is 2% for each. Not built: `target-cpu=x86-64-v3`, which would crash on older processors, and a checked-in profile, which would apply to one compiler version and one commit.
 
 ## What remains
 

@@ -73,8 +73,7 @@ Each of these is within the noise by itself. Together with the prefetch, on an i
 | Standard commit, µs | 452, 408, 407 | **399, 383, 374** | 377, 362, 378 |
 | Its p99, ms | 18.4, 14.1, 14.2 | 14.2, 14.1, 14.0 | 14.1, 14.1, 13.9 |
 
-`release` still unwinds: aborting gains about 3% and no build time, and the simulator would need a profile of its own. Of the binary's calls to known functions, 42% go through the
-global offset table. Letting the linker relax them needs an unstable flag, and was not tried.
+Of that binary's calls to known functions, 42% went through the global offset table. `release` [now aborts, and calls directly](cpu-per-commit.md#direct-calls-and-aborting-in-release).
 
 ## Stock clients
 

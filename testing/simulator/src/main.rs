@@ -88,6 +88,10 @@ impl From<ExperimentArgs> for Experiment {
 }
 
 fn main() -> ExitCode {
+    if cfg!(panic = "abort") {
+        eprintln!("error: the simulator must catch panics; build it with `--profile simulation`");
+        return ExitCode::FAILURE;
+    }
     let has_passed = match Command::parse() {
         Command::Run { experiment, first_seed, seed_count, threads, max_failures } => {
             let threads = threads.or(std::thread::available_parallelism().ok());
