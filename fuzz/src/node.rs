@@ -28,7 +28,6 @@ pub async fn start_node(runtime: &Runtime) -> Arc<Node> {
     let services = NodeServices {
         log_buckets: None,
         archive: None,
-        failed_steps: Default::default(),
         runtime: runtime.clone(),
         cluster: open_cluster(runtime, &store, 2).await.unwrap(),
         store,
