@@ -97,6 +97,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [What the fixes of 0.4.0 to 0.4.2 cost](cost-of-the-fixes.md)
 - [An independent check of the promises](independent-check.md)
 - [An independent check of dry runs, compaction, shared fetches and standbys](independent-check-of-recovery.md)
+- [An independent check of release 0.5.0](independent-check-of-the-release.md)
 - [Clients' records against the promises](histories-against-promises.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [Bugs found by the fault tests](bugs-found-by-fault-tests.md)
