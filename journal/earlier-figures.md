@@ -173,3 +173,27 @@ about 1.5 s to exit after its drain. For takeover without tunnels, see [Takeover
 
 After the last run, all nodes were killed and restarted with empty caches. The final check found every acknowledged commit in all
 400,000 databases, and no wrong row.
+
+## Three zones and capacity before the release
+
+At `65daeae3` and shortly before it.
+
+Six nodes take 9,000 commits a second for 40 s. The test store's nominal 1 ms between zones measures about 2.2 ms.
+
+| Run | Floor p99 | Commit p99 (target 16 ms) | p99.9 (target 18 ms) | Read p99 |
+|---|---|---|---|---|
+| One run on a quiet host | 10.3 | 14.6 | 15.7 | 12.0 |
+| The same for 30 s, with `--stall-probability 0.01` | 12.4 | 14.7 | 17.6 | 12.0 |
+| Three runs on another host, with other tenants | 37.3; 13.7; 10.9 | **94.7; 22.8; 16.2** | **128; 32.7**; 17.9 | 90.4; 20.7; 13.6 |
+
+A commit then costs 0.69 store writes, and 4.4 uploaded bytes for each of its payload.
+
+The first four rows are one node of 8 cores with 2,000 small databases and a history of one minute, in three runs of 5-10 s. Longer runs cost more as the data grows.
+
+| Load | Result | Target |
+|---|---|---|
+| `closed-loop --concurrency 1000` | **41,000-43,000** commits a second | |
+| `standard --commit-rate 35000` | p99 **22-26 ms** | 50,000 at 20 ms |
+| `closed-loop --reads --concurrency 2000` | **84,000-89,000** reads a second | 120,000 |
+| The first with one to five statements and 24 KB databases, once for 45 s | **27,800** commits a second | 50,000 |
+| `bench/run-case whole-fleet`: 400,000 databases on four nodes, before the last changes to the request path | **Saturated at 46,000** commits a second; 0.054 store writes each | 60,000 at 20 ms |

@@ -196,3 +196,8 @@ A first attempt had pointed all nodes at one process of each store, which ran ou
 - Again one survivor lost cores as soon as it needed more, 2.7 of 8. It was drained after 8.5 s, and the cluster's p99 was back under 0.2 s after 12 s. Until then it refused about 23,000 commits to its busiest databases.
 - One node sealed four of the five logs, in 1.8-2.4 s, where single seals had taken 0.8-1.8 s. Its delay of 60 ms for each running seal is shorter than the 130 ms by which the other watchers noticed later.
   A longer delay would gain at most 0.7 s here, and cost a small cluster as much as it waits, so it was not changed.
+
+**Third run**, `9b0bc6ea`, is in [the manual](../docs/performance.md#separate-machines). Five of its ten survivors lost 1.1-3.3 cores to their hosts before the fault, and two had under two idle cores. The nodes' logs were packed too early, so its failures have no phases.
+
+**Answer: no.** On these machines the last databases needed 10-12 s, and in the first run more. Survivors with their cores needed 4-5 s. Fifteen nodes carry the load, but the ten that remain have no reserve for a host that starves one, which happened in all three runs.
+Forty nodes had needed over 7 s, too. No smaller cluster was tried.

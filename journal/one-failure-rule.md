@@ -89,4 +89,6 @@ Other stores had three nodes, 30,000 databases of 10 KB, the standard 4,500 comm
 | SeaweedFS 4.18 | 8-15 ms | 19 | 0.8 s | 300,647 commits, and the bucket |
 | Ceph 16.2.15, two OSDs | 26-48 ms | 110 | 2.3 s | 300,556 commits, and the bucket |
 
+At `9b0bc6ea`, whose takeovers need status 416, SeaweedFS passed again: 300,638 commits, and at most 0.6 s through a survivor. Ceph was not repeated.
+
 The SQL fuzzer ran for 30 minutes in three processes under AddressSanitizer, with SQLite's C code instrumented too, from the statements of the tests. Its 31,000 inputs found nothing, so the one exit without a panic remains unexplained.

@@ -132,3 +132,5 @@ with 16-83 ms in the upper quartile of the execution phase. Those links are unli
 The benchmark's next fault after a cut from the store comes before the node has refilled. A hang of the log in that state, of a node with 1.4-1.5 times its share, took 6.2 s, and 5.0 s in the last build.
 
 The manual's rows for 10,000 databases and for two nodes preceded the last change, which delays the inherited backlog.
+
+With six nodes of 3,000 databases on 12 cores of a saturated machine, the kill of a zone took 1.8 s, at a bystander p99 of 186 ms, and then 26 ms. The manual's run on 32 quiet cores had 17 and 16 ms, so those waits were for cores.

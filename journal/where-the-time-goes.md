@@ -98,3 +98,26 @@ One generator also had about 33,000 timeouts in the first 27 s. Neither was diag
 
 **What stands in the way.** The median is twice its limit, and the p99 twenty times. A bare PUT, which passes none of our code, had a p99 of 185 ms, and a commit crosses three such links. Only slow *nodes* can be drained, and only for 25 s at a time.
 A node cannot avoid a slow store machine or generator. A comparison of builds at this size needs one set of machines for both.
+
+## At the release
+
+On 15 nodes at 60,000 commits a second, `65daeae3` had this, from one in 64 commits before [the loss of a zone](fleet.md#the-loss-of-a-zone-on-the-smallest-cluster):
+
+| ms | p50 | p90 | p99 | Mean of the slowest 1% | Their largest excess |
+|---|---|---|---|---|---|
+| generator | 0.1 | 0.4 | 1.8 | 0.2 | 0% |
+| transit | 21.4 | 46 | 137 | 181 | 26% |
+| execution | 0.2 | 0.5 | 3.6 | 4 | 0% |
+| batch | 1.1 | 2.5 | 5.7 | 7 | 0% |
+| store | 16.1 | 29 | 155 | 275 | 74% |
+| release | 0.4 | 1.4 | 4.9 | 4 | 0% |
+| **Total** | **41** | **78** | **286** | **471** | |
+
+The forty nodes' timeouts from 29 s on were one survivor, whose log took 170-600 ms for 30 s until its write budget was full. The rule then spared a slow node for 60 s after a takeover, and now does for 18 s.
+
+On one machine, the same build carried all 60,000 for 40 s without a failure, at 372 µs each, a p50 of 34 ms and a p99 of 179 ms. The nodes took 22 of the 32 cores, the generator 4.7 and the store 2.7. Both of those spend their time waking threads, so they were left alone.
+That load is at the edge of the machine. `9b0bc6ea` first saturated at 56,600, and I suspected a regression. Then both builds ran in turn for 30 s, without the final check: the older had 20,700 failures at its start and a p99 of 91-221 ms afterwards,
+and the newer no failure and 48-111 ms. At `9b0bc6ea`, pinning each node to 6 cores was worse: it saturated at once, and over 120 s completed 41,600 a second.
+
+**What stands in the way.** That machine needs about a quarter less CPU for each commit, and the profile is flat. One node at 25,000 commits of up to five rows a second builds a compaction debt of 3 GB in 70 s, fills its disk cache of 8 GiB,
+and then misses 6,000 times a second and collapses. So sustained capacity is bounded by merges and the cache before the processor. That was found last, and nothing was tried.

@@ -12,7 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let body_with_baton = [format!(r#"{{"baton":"{baton}","#).as_bytes(), input].concat();
     for body in [input, &body_with_baton] {
         for endpoint in [Endpoint::Pipeline, Endpoint::Cursor] {
-            let response = build_aborting_response(endpoint, body, false, "CODE", "message");
+            let response = build_aborting_response(endpoint, body, false, false, "CODE", "message");
             assert!(response.is_some() || !input.is_empty() || body.is_empty());
             let response = response.unwrap_or_default();
             response.split_inclusive(|byte| *byte == b'\n').for_each(assert_is_json);
