@@ -34,6 +34,15 @@ def test_replica_reads_its_writes(database: Database, tmp_path: Path) -> None:
         assert replica.execute("SELECT count(*) FROM items").fetchall() == [(count,)]
 
 
+def test_replica_cannot_write_a_rounded_integer(database: Database, tmp_path: Path) -> None:
+    path, url = str(tmp_path / "replica.db"), database.urls[0]
+    replica = libsql.connect(path, sync_url=url, auth_token=database.token, isolation_level=None)
+    replica.execute("CREATE TABLE items (id INTEGER PRIMARY KEY)")
+    with pytest.raises(ValueError, match="UNSAFE_REQUEST"):
+        replica.execute("INSERT INTO items VALUES (?)", (1234567890123456789,))
+    assert replica.execute("SELECT id FROM items").fetchall() == []
+
+
 # The last test, because it ends two nodes.
 def test_replica_equals_the_server_after_each_change(database: Database, tmp_path: Path) -> None:
     token, url = os.environ["FLOTILLA_ADMIN_TOKEN"], database.urls[0]

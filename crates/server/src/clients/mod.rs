@@ -14,13 +14,15 @@ use flotilla_node::ErrorCode;
 use crate::error::ApiError;
 
 const VERSION_HEADER: &str = "x-libsql-client-version";
+/// The crate in the newest release of Python's `libsql`, whose replicas send only the crate's version.
+const LAST_PYTHON_CRATE_VERSION: [u32; 3] = [0, 9, 22];
 
 /// What the headers of a request show of its sender.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sender {
     /// `libsql-client-go`.
     Go,
-    /// Python's `libsql`, which wraps the Rust crate.
+    /// Python's `libsql`, or a version of the Rust crate that it wraps.
     PythonLibsql,
     /// The crate `libsql`, and its other wrappers.
     RustLibsql,
@@ -36,7 +38,7 @@ impl Sender {
         let get_text = |name: &str| headers.get(name).and_then(|value| value.to_str().ok());
         match (get_text(VERSION_HEADER), get_text(USER_AGENT.as_str())) {
             (Some(version), _) if version.starts_with("libsql-remote-go-") => Self::Go,
-            (Some(version), _) if version.contains("libsql-python-rpc") => Self::PythonLibsql,
+            (Some(version), _) if may_be_python_libsql(version) => Self::PythonLibsql,
             (Some(version), _) if version.starts_with("libsql-remote-") => Self::RustLibsql,
             (_, Some(agent)) if agent.starts_with("Python-urllib/") => Self::Urllib,
             (_, Some(agent)) if agent.starts_with("flotilla") => Self::Flotilla,
@@ -61,6 +63,15 @@ impl Sender {
             rounds_integers: self == Self::PythonLibsql,
         }
     }
+}
+
+fn may_be_python_libsql(version: &str) -> bool {
+    let parse_crate_version = || -> Option<Vec<u32>> {
+        let numbers = version.strip_prefix("libsql-remote-")?.split(['.', '-']).take(3);
+        numbers.map(|number| number.parse().ok()).collect()
+    };
+    version.contains("libsql-python-rpc")
+        || parse_crate_version().is_some_and(|numbers| *numbers <= LAST_PYTHON_CRATE_VERSION[..])
 }
 
 /// What the handshake of a WebSocket shows of its client.
@@ -91,6 +102,25 @@ impl SocketClient {
         match self {
             Self::Go => Err(ApiError::new(ErrorCode::UnsafeRequest, message)),
             _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_of_each_python_release_is_recognized() {
+        for (version, is_python) in [
+            ("libsql-remote-libsql-python-rpc-0.1.11", true),
+            ("libsql-remote-0.9.22", true),
+            ("libsql-remote-0.9.9", true),
+            ("libsql-remote-0.9.30", false),
+            ("libsql-remote-0.10.0-pre.1", false),
+            ("libsql-remote-", false),
+        ] {
+            assert_eq!(may_be_python_libsql(version), is_python, "{version}");
         }
     }
 }
