@@ -5,7 +5,7 @@ use flotilla_format::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 fn decode_payload<T: StoredFormat + PartialEq>(payload: &[u8]) -> Option<T> {
-    let mut bytes = [b"FLOT", &T::KIND[..], &FORMAT_VERSION.to_le_bytes(), payload].concat();
+    let mut bytes = [b"FLOT", &T::KIND[..], &T::VERSION.to_le_bytes(), payload].concat();
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     let value = T::decode(&bytes).ok()?;
     assert!(T::decode(&value.encode()).unwrap() == value);

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use crate::hash::hash_bytes;
 
 /// The highest version of any kind.
-pub const FORMAT_VERSION: u16 = 4;
+pub const FORMAT_VERSION: u16 = 5;
 
 const INFALLIBLE: &str = "stored types contain only sequences of known length";
 const MAGIC: [u8; 4] = *b"FLOT";
@@ -46,8 +46,13 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
         decode_extensible(payload)
     }
 
-    /// The same for the present version. A kind with a required tagged field overrides it.
+    /// The same for version 4. A kind with a required tagged field overrides it too.
     fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
+        decode_extensible(payload)
+    }
+
+    /// The same for the present version.
+    fn decode_v5(payload: &[u8]) -> Result<Self, FormatError> {
         decode_extensible(payload)
     }
 
@@ -126,7 +131,8 @@ pub(crate) fn decode_envelope<T: StoredFormat>(bytes: &[u8]) -> Result<T, Format
     let decode_payload = match get_format_version(content).unwrap_or_default() {
         1 => T::decode_v1,
         2 | 3 => T::decode_v2,
-        FORMAT_VERSION => T::decode_v4,
+        4 => T::decode_v4,
+        FORMAT_VERSION => T::decode_v5,
         version => return Err(FormatError::UnsupportedVersion(version)),
     };
     if !has_kind::<T>(content) {

@@ -26,7 +26,7 @@ pub struct ClusterRecord {
 
 impl StoredFormat for ClusterRecord {
     const KIND: [u8; 4] = *b"CLUS";
-    const VERSION: u16 = 4;
+    const VERSION: u16 = 5;
 }
 
 /// A counter that advances while an incarnation works. It affects liveness only, never safety.
@@ -35,8 +35,8 @@ pub struct Heartbeat(pub u64);
 
 impl StoredFormat for Heartbeat {
     const KIND: [u8; 4] = *b"BEAT";
-    /// It shows a starting node whether the running ones read version 4.
-    const VERSION: u16 = 4;
+    /// It shows a starting node whether the running ones read version 5.
+    const VERSION: u16 = 5;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

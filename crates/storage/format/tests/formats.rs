@@ -280,7 +280,7 @@ proptest! {
 #[test]
 fn golden_files_of_every_version_decode_to_the_same_values() {
     (1..=2).for_each(check_golden_files);
-    check_golden_file("heartbeat", 4, Heartbeat(42));
+    (4..=5).for_each(|version| check_golden_file("heartbeat", version, Heartbeat(42)));
     let mut manifest = create_manifest();
     let block = CatalogBlock(manifest.databases.clone());
     manifest.catalog.blocks.push(describe_block(&block));
