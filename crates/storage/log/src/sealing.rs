@@ -11,7 +11,7 @@ use futures::future::join;
 
 use crate::heartbeat::read_durable_lsn;
 use crate::quorum::BucketSet;
-use crate::recovery::{Recovery, recover_entries};
+use crate::recovery::{Recovery, SlotObject, recover_entries};
 use crate::resolution::{ClosedLog, close_log};
 use crate::segments::write_segments;
 
@@ -61,10 +61,18 @@ pub async fn seal_log(
         return Ok(());
     }
     let buckets = BucketSet::open(store, &record.log_buckets).await;
+    let is_end_unknown = buckets.quorum_size <= buckets.ids.len() / 2;
     let heartbeat_lsn =
         store.get_runtime().run_with_timeout(HEARTBEAT_TIMEOUT, read_durable_lsn(store, target));
     let (log, heartbeat_lsn) = join(close_log(buckets, target, &record), heartbeat_lsn).await;
-    let ClosedLog { slots, fence_time } = log?;
+    let ClosedLog { mut slots, fence_time } = log?;
+    if is_end_unknown {
+        // Abandoned buckets may have had the only copies of later batches, whose records an archive may have. A
+        // damaged last slot makes the repair skip their sequence numbers, so that no owner reuses them.
+        let last_batch = slots.iter().rfind(|(_, object)| object.get_batch().is_some());
+        let end_slot = last_batch.map_or(record.first_slot, |(slot, _)| *slot + 1);
+        slots.insert(end_slot, SlotObject::default());
+    }
     let Recovery { entries, damaged_slot } =
         recover_entries(target, slots, &record, heartbeat_lsn.unwrap_or_default());
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
