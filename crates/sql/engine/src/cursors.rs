@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_runtime::CancellationToken;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -12,7 +13,7 @@ use tokio::sync::watch;
 use crate::database::{CounterGuard, Database};
 use crate::{Engine, ErrorCode, SqlError, VolumeId};
 
-/// Each has a thread, a connection and a few chunks.
+/// Each has a thread, a connection and a few chunks. As many may be closed, and wait for the ends of their jobs.
 const MAX_CURSOR_COUNT: usize = 128;
 const MAX_CURSORS_PER_DATABASE: usize = 16;
 /// A cursor is closed if no chunk is requested for this long.
@@ -58,6 +59,10 @@ pub(crate) struct Cursor {
     id: u64,
     volume_id: VolumeId,
     pub state: watch::Sender<CursorState>,
+    /// Whether the stream's next request needs the state that the job has.
+    holds_stream: bool,
+    /// Stops the job, which then loses its stream.
+    pub interruption: CancellationToken,
 }
 
 impl Cursor {
@@ -65,9 +70,23 @@ impl Cursor {
         CursorPosition { cursor_id: self.id, chunk_index: 0 }
     }
 
-    /// Frees the chunks. A running statement fails at its next chunk, and its transaction stays.
+    /// Frees the chunks, and stops the job. One that holds its stream must keep that, so its statement fails only at its
+    /// next chunk or its timeout.
     pub fn close(&self) {
         self.state.send_modify(|state| (state.is_closed, state.chunks) = (true, VecDeque::new()));
+        if !self.holds_stream {
+            self.interruption.cancel();
+        }
+    }
+
+    /// Like `close`, for a cursor whose stream is discarded.
+    pub fn abort(&self) {
+        self.close();
+        self.interruption.cancel();
+    }
+
+    fn is_closed(&self) -> bool {
+        self.state.borrow().is_closed
     }
 
     /// Makes the job run ahead of its reader, and waits until it has returned its stream.
@@ -77,6 +96,7 @@ impl Cursor {
     }
 }
 
+/// Exists until its cursor is closed and its job has ended, so that the limits count each thread.
 struct Entry {
     cursor: Arc<Cursor>,
     /// A planned move of the database waits for a cursor as for a transaction.
@@ -85,7 +105,7 @@ struct Entry {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        self.cursor.close();
+        self.cursor.abort();
     }
 }
 
@@ -95,29 +115,39 @@ pub(crate) struct CursorTable(Mutex<BTreeMap<u64, Entry>>);
 impl CursorTable {
     /// Returns `None` at the limits on cursors. A full node first closes the longest idle cursor of the database
     /// that has the most, so that slow readers of some databases cannot keep others from streaming.
-    pub fn open_cursor(&self, volume_id: VolumeId, database: &Database) -> Option<Arc<Cursor>> {
+    pub fn open_cursor(
+        &self,
+        volume_id: VolumeId,
+        database: &Database,
+        holds_stream: bool,
+    ) -> Option<Arc<Cursor>> {
         let mut entries = self.0.lock();
         let mut counts = BTreeMap::from([(volume_id, 0)]);
         entries.values().for_each(|entry| *counts.entry(entry.cursor.volume_id).or_default() += 1);
-        if counts[&volume_id] >= MAX_CURSORS_PER_DATABASE {
+        let open_cursors =
+            entries.values().map(|entry| &entry.cursor).filter(|cursor| !cursor.is_closed());
+        let open_count = open_cursors.clone().count();
+        if counts[&volume_id] >= MAX_CURSORS_PER_DATABASE
+            || entries.len() - open_count >= MAX_CURSOR_COUNT
+        {
             return None;
         }
-        if entries.len() >= MAX_CURSOR_COUNT {
-            let cursors = entries.values().map(|entry| &entry.cursor);
-            let evicted_cursor = cursors
+        if open_count >= MAX_CURSOR_COUNT {
+            let evicted_cursor = open_cursors
                 .filter(|cursor| counts[&cursor.volume_id] > counts[&volume_id] + 1)
                 .max_by_key(|cursor| {
                     let last_fetch_time = cursor.state.borrow().last_fetch_time;
                     (counts[&cursor.volume_id], std::cmp::Reverse(last_fetch_time))
                 });
-            let evicted_id = evicted_cursor?.id;
-            entries.remove(&evicted_id);
+            evicted_cursor?.close();
+            remove_ended_entries(&mut entries);
         }
         // Random, so that the id of a cursor of an earlier owner matches nothing.
         let id = database.runtime.generate_random_u64();
         let last_fetch_time = database.runtime.get_monotonic_time();
         let state = watch::Sender::new(CursorState { last_fetch_time, ..CursorState::default() });
-        let cursor = Arc::new(Cursor { id, volume_id, state });
+        let interruption = CancellationToken::new();
+        let cursor = Arc::new(Cursor { id, volume_id, state, holds_stream, interruption });
         let _transaction_guard = database.transaction_count.increment();
         entries.insert(id, Entry { cursor: cursor.clone(), _transaction_guard });
         Some(cursor)
@@ -128,9 +158,14 @@ impl CursorTable {
     }
 
     pub fn close_idle_cursors(&self, now: Duration) {
-        let is_active =
-            |cursor: &Cursor| now < cursor.state.borrow().last_fetch_time + IDLE_TIMEOUT;
-        self.0.lock().retain(|_, entry| is_active(&entry.cursor));
+        let is_idle =
+            |cursor: &&Cursor| now >= cursor.state.borrow().last_fetch_time + IDLE_TIMEOUT;
+        self.0.lock().values().map(|entry| &*entry.cursor).filter(is_idle).for_each(Cursor::close);
+        self.remove_ended_cursors();
+    }
+
+    pub fn remove_ended_cursors(&self) {
+        remove_ended_entries(&mut self.0.lock());
     }
 
     pub fn get_count(&self) -> usize {
@@ -141,6 +176,13 @@ impl CursorTable {
         let cursor = self.0.lock().get(&id)?.cursor.clone();
         (cursor.volume_id == volume_id).then_some(cursor)
     }
+}
+
+fn remove_ended_entries(entries: &mut BTreeMap<u64, Entry>) {
+    entries.retain(|_, entry| {
+        let state = entry.cursor.state.borrow();
+        !state.is_closed || state.result.is_none()
+    });
 }
 
 impl Engine {
@@ -196,8 +238,9 @@ impl Engine {
 
     /// Frees a cursor, whether or not its last chunk has been fetched.
     pub fn close_cursor(&self, volume_id: VolumeId, position: CursorPosition) {
-        if self.cursors.find_cursor(volume_id, position.cursor_id).is_some() {
-            self.cursors.0.lock().remove(&position.cursor_id);
+        if let Some(cursor) = self.cursors.find_cursor(volume_id, position.cursor_id) {
+            cursor.close();
+            self.cursors.remove_ended_cursors();
         }
     }
 }

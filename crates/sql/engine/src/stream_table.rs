@@ -29,7 +29,7 @@ struct Entry {
 impl Entry {
     /// The job of a cursor drops the stream itself.
     fn take_state(&mut self) -> Option<Box<Stream>> {
-        self.cursor.take().inspect(|cursor| cursor.close());
+        self.cursor.take().inspect(|cursor| cursor.abort());
         self.stream.take()
     }
 }

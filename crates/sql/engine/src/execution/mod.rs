@@ -31,6 +31,7 @@ use self::output::Output;
 use self::replay::{ReplayStart, Response};
 use self::restart::RestartPoint;
 use crate::baton::{Baton, generate_stream_id};
+use crate::cursors::create_lost_cursor_error;
 use crate::database::Database;
 use crate::job::Job;
 use crate::plan::find_last_transaction_end;
@@ -103,7 +104,8 @@ pub(crate) fn run(
     let requests = &job.plan.pipeline.requests;
     let result =
         database.runtime.run_interruptible(interruption, || execution.run_requests(requests));
-    if let Some(result) = result {
+    let has_streamed = execution.output.get_streaming_deadline().is_some();
+    if let Some(result) = result.or_else(|| has_streamed.then(|| Err(create_lost_cursor_error()))) {
         return Ok(end_request(execution, job, result, committer, replay_start));
     }
     let is_cancelled = execution.is_cancelled;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_hrana::{BatchStep, Error, SqlSource};
+use flotilla_runtime::JobInterruption;
 use flotilla_sqlite::Connection;
 
 use super::failure::Failure;
@@ -152,10 +153,14 @@ impl Streamer<'_> {
             let lines = output.take_lines(CHUNK_BYTES);
             cursor.state.send_modify(|state| state.chunks.push_back(lines));
         } else if !database.runtime.must_stop_job()
-            && let Some(cursor) = engine.cursors.open_cursor(job.volume.get_id(), database)
+            && let Some(cursor) =
+                engine.cursors.open_cursor(job.volume.get_id(), database, self.holds_stream)
         {
-            // The run can no longer be discarded. The limit on cursors bounds such threads.
-            database.runtime.set_job_interruption(None);
+            // The run can no longer be repeated, so it is not evicted. The limit on cursors bounds such threads.
+            let token = cursor.interruption.clone();
+            database
+                .runtime
+                .set_job_interruption(Some(JobInterruption { token, eviction_class: None }));
             self.begin_response(cursor, output, connection);
         } else {
             self.chunk_bytes += MIN_STREAMED_BYTES;
@@ -249,5 +254,6 @@ impl Streamer<'_> {
             state.result =
                 Some(last_lines.map(|lines| state.chunks.extend(is_open.then_some(lines))));
         });
+        self.engine.cursors.remove_ended_cursors();
     }
 }

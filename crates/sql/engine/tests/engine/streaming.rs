@@ -238,3 +238,43 @@ fn cursor_beyond_the_limit_of_its_database_is_sent_whole_and_a_full_node_makes_r
     let results = readers.iter_mut().map(Reader::fetch_all);
     assert_eq!(results.filter(Result::is_err).count(), 1);
 }
+
+/// Streams, and then computes without a further row. The clock stands still, so no timeout ends it.
+fn build_stalling_query() -> String {
+    format!("{} UNION ALL SELECT count(*), 0 FROM generate_series(1, 1e18)", build_query(110))
+}
+
+#[test]
+fn closed_or_aborted_cursor_stops_a_statement_that_returns_no_further_row() {
+    let mut client = Client::with_table();
+    let is_idle = |client: &Client| !client.engine.has_open_cursor(&[client.volume.get_id()]);
+    let assert_job_ends = |client: &Client| {
+        wait_until(|| is_idle(client));
+        std::thread::sleep(Duration::from_millis(50));
+        let yield_count = client.platform.get_yield_count();
+        std::thread::sleep(Duration::from_millis(200));
+        assert_eq!(client.platform.get_yield_count(), yield_count, "the statement still runs");
+    };
+    Reader::open(&mut client, &[&build_stalling_query()]).close();
+    assert_job_ends(&client);
+
+    Reader::open(&mut client, &["BEGIN", INSERT, &build_stalling_query()]);
+    client.engine.abort_transaction(client.volume.get_id(), client.baton.as_str().unwrap());
+    assert_job_ends(&client);
+    client.open_stream().execute(INSERT);
+    assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+    assert_eq!(client.execute(COUNT), "1");
+}
+
+#[test]
+fn closed_cursor_of_a_transaction_counts_until_its_statement_ends() {
+    let client = Client::with_table();
+    for _ in 0..16 {
+        Reader::open(&mut client.open_stream(), &["BEGIN", &build_stalling_query()]).close();
+    }
+    let is_streamed =
+        || Reader::open(&mut client.open_stream(), &[&build_query(200)]).position.is_some();
+    assert!(!is_streamed());
+    client.advance_clock_until(|| !client.engine.has_open_cursor(&[client.volume.get_id()]));
+    assert!(is_streamed());
+}
