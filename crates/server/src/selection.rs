@@ -1,6 +1,7 @@
 //! Finds the database that a Hrana request addresses.
 
-use axum::http::{HeaderMap, Uri, header};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, Uri};
 use flotilla_format::DatabaseName;
 use flotilla_node::ErrorCode;
 
@@ -15,10 +16,10 @@ pub fn select_database(
     if let Some(path) = uri.path().strip_prefix("/db/") {
         return Ok(path.split_once('/').map_or(path, |(name, _)| name).parse()?);
     }
-    if let Some(name) = headers.get("x-namespace") {
+    if let Some(name) = get_only_header(headers, "x-namespace")? {
         return Ok(String::from_utf8_lossy(name.as_bytes()).parse()?);
     }
-    let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
+    let host = find_host(uri, headers)?;
     if let Some(label) = host.zip(domain).and_then(|(host, domain)| find_host_label(host, domain)) {
         return Ok(label.to_ascii_lowercase().parse()?);
     }
@@ -28,6 +29,26 @@ pub fn select_database(
          x-namespace"
     );
     Err(ApiError::new(ErrorCode::DatabaseNotSelected, message))
+}
+
+/// Returns the host and port that the client has addressed. An absolute target overrides `Host` (RFC 9112, 3.2.2).
+pub fn find_host<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> Result<Option<&'a str>, ApiError> {
+    let host = get_only_header(headers, "host")?.and_then(|host| host.to_str().ok());
+    Ok(uri.authority().map(Authority::as_str).or(host))
+}
+
+/// A proxy may have checked another value of a repeated header than the node would use.
+fn get_only_header<'a>(
+    headers: &'a HeaderMap,
+    name: &str,
+) -> Result<Option<&'a HeaderValue>, ApiError> {
+    let mut values = headers.get_all(name).into_iter();
+    match (values.next(), values.next()) {
+        (value, None) => Ok(value),
+        _ => Err(ApiError::from_invalid_request(format!(
+            "the request has more than one header {name}"
+        ))),
+    }
 }
 
 fn find_host_label<'a>(host: &'a str, domain: &str) -> Option<&'a str> {
@@ -68,6 +89,23 @@ mod tests {
     fn invalid_name_does_not_select_by_the_next_method() {
         for path in ["/db/A/v2", "/db/../v2", "/db/a%2Fb/v2"] {
             assert_eq!(select_name(path, &[("x-namespace", "b")]).unwrap_err(), "NAME_INVALID");
+        }
+    }
+
+    #[test]
+    fn absolute_target_precedes_the_host_header() {
+        let headers = [("host", "b.db.example.com")];
+        assert_eq!(select_name("http://a.db.example.com:80/v2/pipeline", &headers).unwrap(), "a");
+        assert_eq!(select_name("http://a.com/", &headers).unwrap_err(), "DATABASE_NOT_SELECTED");
+    }
+
+    #[test]
+    fn repeated_selecting_header_is_refused() {
+        for headers in [
+            [("host", "a.db.example.com"), ("host", "b.db.example.com")],
+            [("x-namespace", "a"), ("x-namespace", "b")],
+        ] {
+            assert_eq!(select_name("/v2/pipeline", &headers).unwrap_err(), "BAD_REQUEST");
         }
     }
 }

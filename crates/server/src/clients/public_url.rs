@@ -3,9 +3,11 @@
 
 use std::net::IpAddr;
 
+use axum::http::Version;
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
-use axum::http::{Version, header};
+
+use crate::selection::find_host;
 
 /// A proxy may have changed the scheme, the host or the path.
 const PROXY_HEADERS: [&str; 6] =
@@ -16,7 +18,7 @@ const PROXY_HEADERS: [&str; 6] =
 pub fn infer_origin(request: &Parts, has_tls: bool) -> Option<String> {
     let is_proxied = request.version != Version::HTTP_11
         || PROXY_HEADERS.iter().any(|name| request.headers.contains_key(*name));
-    let authority = Authority::try_from(request.headers.get(header::HOST)?.as_bytes()).ok()?;
+    let authority = Authority::try_from(find_host(&request.uri, &request.headers).ok()??).ok()?;
     let host = authority.host().trim_matches(['[', ']']);
     let is_loopback = host.eq_ignore_ascii_case("localhost")
         || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback());
