@@ -32,9 +32,13 @@ impl RefusalQueue {
         }
     }
 
-    /// Waits for the older refusals, and then for credits or for `spare_thread`.
+    /// Waits for credits, which go to the oldest refusals, or for `spare_thread` once this is the oldest.
     async fn wait_for_turn(&self, spare_thread: impl Future<Output = ()>) {
-        let _guard = self.head_lock.lock().await;
+        // Credits need no lock, which passes only as fast as a saturated node schedules each holder.
+        let spare_thread = async {
+            let _guard = self.head_lock.lock().await;
+            spare_thread.await;
+        };
         tokio::select! {
             biased;
             Ok(credits) = self.credits.acquire_many(RESPONSES_PER_REFUSAL) => credits.forget(),
@@ -101,5 +105,20 @@ mod tests {
         assert!(poll!(first).is_ready() && poll!(&mut abandoned).is_pending());
         drop(abandoned);
         assert!(poll!(last).is_ready());
+    }
+
+    /// Waking each refusal before the next may start limited them to 2,700 a second.
+    #[tokio::test]
+    async fn refusal_with_credits_does_not_wait_for_an_older_one_to_run() {
+        let queue = RefusalQueue::new();
+        let mut refusals: Vec<_> =
+            (0..3).map(|_| Box::pin(queue.wait_for_turn(pending()))).collect();
+        for refusal in &mut refusals {
+            assert!(poll!(refusal).is_pending());
+        }
+        (0..3 * RESPONSES_PER_REFUSAL).for_each(|_| queue.add_credit());
+        for refusal in refusals.iter_mut().rev() {
+            assert!(poll!(refusal).is_ready());
+        }
     }
 }
