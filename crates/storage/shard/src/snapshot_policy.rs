@@ -10,6 +10,9 @@ use crate::ShardConfig;
 const BACKLOG_PER_SHARE: u64 = 2;
 /// Snapshots free nothing below one part in this many of the limit: they would hold single commits.
 const MIN_BACKLOG_DIVISOR: u64 = 16;
+/// Snapshots free one part in this many of the limit beyond what a waiting write lacks, since smaller writes continue
+/// while they run.
+const ADMISSION_MARGIN_DIVISOR: u64 = 8;
 /// A shard with records of one part in this many of the limit gets a snapshot at once, since they must
 /// pass the link of a single successor.
 const MAX_SHARD_RECORDS_DIVISOR: u64 = 64;
@@ -123,7 +126,9 @@ impl SnapshotPolicy {
         let available_bytes = total_bytes + budget.share_bytes;
         let target_bytes = available_bytes / (BACKLOG_PER_SHARE + 1) * BACKLOG_PER_SHARE;
         let admitting_bytes = total_bytes.checked_sub(budget.shortage_bytes);
-        let admitting_bytes = admitting_bytes.filter(|_| budget.shortage_bytes > 0);
+        let margin_bytes = self.config.max_backlog_bytes / ADMISSION_MARGIN_DIVISOR;
+        let admitting_bytes = (admitting_bytes.filter(|_| budget.shortage_bytes > 0))
+            .map(|byte_count| byte_count.saturating_sub(margin_bytes));
         (target_bytes.min(admitting_bytes.unwrap_or(u64::MAX)))
             .max(self.config.max_backlog_bytes / MIN_BACKLOG_DIVISOR)
     }
@@ -193,7 +198,14 @@ mod tests {
     #[test]
     fn a_waiting_commit_causes_snapshots_only_if_they_can_admit_it() {
         let (policy, shards) = (SnapshotPolicy::new(CONFIG), create_shards(&[(100, 2); 4]));
-        assert_eq!(plan_ids(&policy, &shards, (900, 150)).len(), 2);
+        assert_eq!(plan_ids(&policy, &shards, (900, 150)).len(), 3);
         assert_eq!(plan_ids(&policy, &shards, (900, 401)).len(), 0);
+    }
+
+    /// Small commits use the budget while the snapshots run.
+    #[test]
+    fn snapshots_free_more_than_a_waiting_commit_lacks() {
+        let (policy, shards) = (SnapshotPolicy::new(CONFIG), create_shards(&[(10, 2); 100]));
+        assert_eq!(plan_ids(&policy, &shards, (600, 10)).len(), 21);
     }
 }
