@@ -207,6 +207,8 @@ pub enum Scenario {
     ReadAfterBucketExport,
     /// Shards move while interactive transactions overlap.
     MovesBetweenTransactions,
+    /// A drain takes seconds, beside transactions of 100 ms.
+    SlowDrainBesideTransactions,
     /// A node joins while some shards have transactions that stay open.
     JoinBesideOpenTransactions,
     /// Kills, returns, restarts, a store outage and twice the load, on links of 1.3 to 10 times the demand.
@@ -628,6 +630,9 @@ impl Scenario {
             Self::MissesBesideReplays => page_fetches::run_misses_beside_replays().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
+            Self::SlowDrainBesideTransactions => {
+                transactions::run_slow_drain_beside_transactions().await
+            }
             Self::JoinBesideOpenTransactions => {
                 hand_over::run_join_beside_open_transactions().await
             }

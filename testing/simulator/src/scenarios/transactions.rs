@@ -1,11 +1,13 @@
 //! What the requests of an interactive write transaction wait for.
 
+use std::cell::Cell;
 use std::fmt::Debug;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_checker::get_database_name;
 use flotilla_node::{Operation, Reply};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use serde_json::{Value, json};
 
 use super::script::{measure_duration, require_duration, run_script};
@@ -69,6 +71,40 @@ pub async fn run_independent_transactions() -> Result<(), Failure> {
     .await
 }
 
+/// Each claim takes 300 ms longer, so most shards wait for over 1.5 s before their turn to stop.
+pub async fn run_slow_drain_beside_transactions() -> Result<(), Failure> {
+    const DATABASE_COUNT: usize = 64;
+    run_script(ClusterConfig::new(2, 512, DATABASE_COUNT), async |cluster| {
+        let delay = Effect::Delay(Duration::from_millis(300));
+        let _slow_claims = cluster.intercept_store(Phase::Request, delay, |request| {
+            request.method == Method::Put && request.key.starts_with("shards/")
+        });
+        let is_drained = &Cell::new(false);
+        let run_transactions = async |database| {
+            let database = get_database_name(database);
+            let execute = async |baton, sql| {
+                execute_at(cluster, Target::Only(0), &database, &baton, sql).await
+            };
+            while !is_drained.get() {
+                let baton = execute(Value::Null, "BEGIN IMMEDIATE").await?;
+                sleep(Duration::from_millis(100)).await;
+                execute(baton, "COMMIT").await?;
+            }
+            Ok::<_, String>(())
+        };
+        let drain = async {
+            sleep(Duration::from_secs(1)).await;
+            let ((), duration) = measure_duration(cluster.machines[1].shut_down()).await;
+            is_drained.set(true);
+            Ok(duration)
+        };
+        let transactions = try_join_all((0..DATABASE_COUNT).map(run_transactions));
+        let (_, duration) = try_join(transactions, drain).await?;
+        require(duration > Duration::from_secs(2), || format!("the drain took only {duration:?}"))
+    })
+    .await
+}
+
 pub(super) fn require_no_response(result: Result<impl Debug, String>) -> Result<(), Failure> {
     require(result.as_ref().is_err_and(|message| message == "the client timed out"), || {
         format!("a request returned {:.300}, expected a timeout", format!("{result:?}"))
@@ -90,11 +126,20 @@ pub(super) async fn execute_request(
     baton: &Value,
     sql: &str,
 ) -> Result<Value, String> {
+    execute_at(cluster, Target::Any, database, baton, sql).await
+}
+
+async fn execute_at(
+    cluster: &Cluster,
+    target: Target,
+    database: &str,
+    baton: &Value,
+    sql: &str,
+) -> Result<Value, String> {
     let body = json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
     let request =
         create_request(database, Operation::Sql(Default::default()), body.to_string().into());
-    let reply =
-        cluster.send_request(Target::Any, 0, request).await.map_err(|error| error.message)?;
+    let reply = cluster.send_request(target, 0, request).await.map_err(|error| error.message)?;
     let Reply::Body(body) = reply else { panic!("a pipeline returned {reply:?}") };
     let mut response: Value = serde_json::from_slice(&body).expect("the response is JSON");
     match response["results"][0]["type"].as_str() {

@@ -315,6 +315,11 @@ fn moves_abort_no_interactive_transaction() {
 }
 
 #[test]
+fn slow_drain_aborts_no_short_transaction() {
+    assert_seeds_pass(Scenario::SlowDrainBesideTransactions, 3);
+}
+
+#[test]
 fn open_transactions_do_not_keep_other_shards_from_a_joining_node() {
     assert_seeds_pass(Scenario::JoinBesideOpenTransactions, 5);
 }
