@@ -11,6 +11,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::TaskTracker;
 
 use crate::budget::MemoryBudget;
+use crate::connection::{OverheadPool, set_authenticated};
 use crate::error::ApiError;
 use crate::exporter::RequestMetrics;
 use crate::limits::{ABORT_TIMEOUT, CHUNK_BYTES};
@@ -47,6 +48,7 @@ pub struct ServerState {
     pub runtime: Runtime,
     pub budget: Arc<MemoryBudget>,
     pub socket_state_budget: Arc<MemoryBudget>,
+    pub overhead_pool: OverheadPool,
     pub refusal_queue: RefusalQueue,
     pub metrics: RequestMetrics,
     /// Once cancelled, no connection is accepted, and each one closes after its next response.
@@ -62,7 +64,10 @@ impl ServerState {
         token: &str,
         database: &DatabaseName,
     ) -> Result<Credential, ApiError> {
-        self.config.authenticator.authenticate(token, database, self.runtime.get_unix_time())
+        let unix_time = self.runtime.get_unix_time();
+        let credential = self.config.authenticator.authenticate(token, database, unix_time)?;
+        set_authenticated(true);
+        Ok(credential)
     }
 
     /// Runs `job`, which copies or parses `byte_count` bytes, on the background pool if they are many.

@@ -128,6 +128,13 @@ impl Node {
         self.process.lock().as_ref().map(ChildProcess::get_pid)
     }
 
+    pub fn read_peak_resident_bytes(&self) -> Result<u64> {
+        let pid = self.get_pid().context("the node does not run")?;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let mut fields = status.split_whitespace().skip_while(|field| *field != "VmHWM:");
+        Ok(fields.nth(1).context("the status lacks VmHWM")?.parse::<u64>()? << 10)
+    }
+
     /// Fails if the process of a started node has exited.
     pub fn check_process(&self) -> Result<()> {
         match self.get_exit_status() {

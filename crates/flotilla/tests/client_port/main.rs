@@ -24,6 +24,7 @@ mod sql_routes;
 mod startup;
 mod streaming;
 mod transactions;
+mod uncounted_memory;
 mod unsafe_clients;
 mod usage;
 mod websocket;

@@ -146,10 +146,7 @@ async fn threads_of_large_queries_stay_within_the_memory_bound() -> Result<()> {
     let job_count = client.get_metrics().await?.get_value("flotilla_sql_long_jobs_total");
     ensure!(job_count >= 256.0, "only {job_count} of {} queries became long jobs", streams.len());
 
-    let pid = cluster.get_node(0).get_pid().expect("the node runs");
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let mut fields = status.split_whitespace().skip_while(|field| *field != "VmHWM:");
-    let peak_bytes = fields.nth(1).expect("the status has VmHWM").parse::<u64>()? << 10;
+    let peak_bytes = cluster.get_node(0).read_peak_resident_bytes()?;
     ensure!(peak_bytes < 4_000_000_000, "the node's resident size reached {peak_bytes} bytes");
     Ok(())
 }

@@ -23,8 +23,12 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::http::HttpService;
+use super::overhead::set_authenticated;
 use super::socket::{ClientSocket, Phase, SocketStatus};
 use crate::limits::CHUNK_BYTES;
+
+/// Twice the longest token. A larger head stays in the `OverheadPool` for its whole request.
+const MAX_SMALL_HEAD_BYTES: usize = 16 << 10;
 
 impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
     /// Returns `socket` once it is between two requests, or `None` once it is closed or upgraded.
@@ -40,7 +44,10 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
         let response_guard = &Arc::new(());
         // Hyper can be pending between its last response and the close, so such a connection stays with it.
         let may_close = &AtomicBool::new(false);
+        let has_large_head = &AtomicBool::new(false);
         let service = service_fn(|request: Request<Incoming>| {
+            set_authenticated(false);
+            has_large_head.fetch_or(measure_head(&request) > MAX_SMALL_HEAD_BYTES, Relaxed);
             let mut options = request.headers().get_all(CONNECTION).iter();
             let is_persistent = request.version() == Version::HTTP_11
                 && options.all(|option| option.as_bytes().eq_ignore_ascii_case(b"keep-alive"));
@@ -72,24 +79,34 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
             }
             Poll::Pending => Poll::Pending,
         });
-        let result = match self.close_idle.run_until_cancelled(wait_until_idle).await {
-            Some(Some(result)) => result,
-            Some(None) => {
-                let parts = connection.into_parts().expect("an upgrade completes the connection");
-                let mut socket = parts.io.into_inner();
-                // Some clients end a body with a line break, which begins no request.
-                if parts.read_buf != "\r\n" {
-                    socket.unread_input(parts.read_buf);
+        let is_counted_elsewhere = || status.is_serving() && !has_large_head.load(Relaxed);
+        let wait_until_idle = Box::pin(self.close_idle.run_until_cancelled(wait_until_idle));
+        let result =
+            match self.overhead_pool.run_connection(wait_until_idle, is_counted_elsewhere).await? {
+                Some(Some(result)) => result,
+                Some(None) => {
+                    let parts =
+                        connection.into_parts().expect("an upgrade completes the connection");
+                    let mut socket = parts.io.into_inner();
+                    // Some clients end a body with a line break, which begins no request.
+                    if parts.read_buf != "\r\n" {
+                        socket.unread_input(parts.read_buf);
+                    }
+                    return Ok(Some(socket));
                 }
-                return Ok(Some(socket));
-            }
-            None => {
-                Pin::new(&mut connection).graceful_shutdown();
-                connection.await
-            }
-        };
+                None => {
+                    Pin::new(&mut connection).graceful_shutdown();
+                    connection.await
+                }
+            };
         result.map(|()| None).map_err(io::Error::other)
     }
+}
+
+fn measure_head(request: &Request<Incoming>) -> usize {
+    let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let headers = request.headers().iter();
+    target_bytes + headers.map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
 }
 
 /// A request body that clears `SocketStatus::has_unread_body` at its end.

@@ -13,7 +13,9 @@ use axum::response::Response;
 use flotilla_runtime::CancellationToken;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_util::io::InspectReader;
 
+use super::overhead::{OverheadPool, record_input};
 use super::small_requests::{parse_head, read_input, read_request, write_response};
 use super::socket::{ClientSocket, Phase, SocketStatus};
 use crate::limits::SOCKET_TIMEOUT;
@@ -26,18 +28,21 @@ pub async fn serve_connection(
     stream: TcpStream,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    let stream = InspectReader::new(stream, record_input);
     let service = HttpService {
         handle_request: |request| route_request(state, router, request),
         is_fenced: &|| state.node.is_stopped(),
         stop_accepting: &state.stop_accepting,
         close_idle: &state.close_idle,
+        overhead_pool: &state.overhead_pool,
     };
     let Some(acceptor) = &state.config.tls_acceptor else {
         return service.serve_stream(stream).await;
     };
     // Boxed, so that the TLS state does not enlarge the tasks of plain connections.
     Box::pin(async {
-        let stream = tokio::time::timeout(SOCKET_TIMEOUT, acceptor.accept(stream)).await??;
+        let handshake = state.overhead_pool.run_connection(acceptor.accept(stream), || false);
+        let stream = tokio::time::timeout(SOCKET_TIMEOUT, handshake).await???;
         service.serve_stream(stream).await
     })
     .await
@@ -48,6 +53,7 @@ pub(super) struct HttpService<'a, H> {
     pub is_fenced: &'a (dyn Fn() -> bool + Sync),
     pub stop_accepting: &'a CancellationToken,
     pub close_idle: &'a CancellationToken,
+    pub overhead_pool: &'a OverheadPool,
 }
 
 impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {

@@ -2,6 +2,7 @@
 
 mod general;
 mod http;
+mod overhead;
 mod small_requests;
 mod socket;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+pub use overhead::{OverheadPool, set_authenticated};
 pub use tls::load_tls_acceptor;
 
 use crate::budget::MemoryBudget;
@@ -64,6 +66,7 @@ impl Server {
             runtime: runtime.create_child(),
             budget: Arc::default(),
             socket_state_budget: Arc::new(MemoryBudget::for_socket_state()),
+            overhead_pool: OverheadPool::default(),
             refusal_queue: RefusalQueue::new(),
             metrics: RequestMetrics::register(),
             stop_accepting: Default::default(),

@@ -56,6 +56,11 @@ impl SocketStatus {
         *self.phase.lock() = phase;
     }
 
+    /// Returns whether the connection reads the body of an accepted request, runs it, or writes its response.
+    pub fn is_serving(&self) -> bool {
+        matches!(*self.phase.lock(), Phase::Serving | Phase::Idle | Phase::Streaming)
+    }
+
     /// Returns whether the last request has a response, and all writes so far are complete.
     pub fn is_idle(&self) -> bool {
         matches!(*self.phase.lock(), Phase::Idle | Phase::Streaming)
@@ -146,7 +151,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
         };
         let mut phase = this.status.phase.lock();
         if result.is_ready() {
-            // No pool counts the buffer of incomplete headers, which grows with each further read.
+            // The buffer of incomplete headers grows with each further read.
             if is_new_input && matches!(*phase, Phase::ReadingHeaders(_)) && is_memory_exhausted() {
                 return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
             }

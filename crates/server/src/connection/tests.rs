@@ -71,6 +71,7 @@ async fn exchange_pieces(pieces: &[Vec<u8>], uses_only_hyper: bool) -> (String, 
         is_fenced: &|| false,
         stop_accepting: &token,
         close_idle: &token,
+        overhead_pool: &Default::default(),
     };
     let (server, client) = duplex(4096);
     let serve = async {
@@ -212,6 +213,7 @@ async fn stalled_cursor_is_dropped_by_a_disconnection() {
         is_fenced: &|| false,
         stop_accepting: &token,
         close_idle: &token,
+        overhead_pool: &Default::default(),
     };
     let (server, mut client) = duplex(4096);
     let run_client = async move {
@@ -230,6 +232,7 @@ async fn running_pipeline_is_dropped_by_a_disconnection_but_not_by_the_next_requ
         is_fenced: &|| false,
         stop_accepting: &token,
         close_idle: &token,
+        overhead_pool: &Default::default(),
     };
     for (next_request, expected_count) in [("", 0), (PIPELINE, 2)] {
         let (server, mut client) = duplex(4096);
@@ -258,6 +261,7 @@ async fn connection_closes_after_its_last_streamed_response() {
         is_fenced: &|| false,
         stop_accepting: &token,
         close_idle: &token,
+        overhead_pool: &Default::default(),
     };
     for head in ["HTTP/1.0", "HTTP/1.1\r\nConnection: close"] {
         for pending_count in 0..4 {

@@ -13,6 +13,7 @@ use serde_json::value::RawValue;
 
 use crate::auth::get_bearer_token;
 use crate::body::read_json_body;
+use crate::connection::set_authenticated;
 use crate::error::ApiError;
 use crate::state::ServerState;
 
@@ -27,6 +28,7 @@ impl FromRequestParts<Arc<ServerState>> for Admin {
         state: &Arc<ServerState>,
     ) -> Result<Self, ApiError> {
         state.config.authenticator.authenticate_admin(get_bearer_token(&parts.headers))?;
+        set_authenticated(true);
         Ok(Self)
     }
 }
@@ -44,6 +46,7 @@ impl FromRequestParts<Arc<ServerState>> for ReadOnlyAdmin {
         if !state.config.authenticator.is_read_only_admin(get_bearer_token(&parts.headers)) {
             Admin::from_request_parts(parts, state).await?;
         }
+        set_authenticated(true);
         Ok(Self)
     }
 }

@@ -3,6 +3,7 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use flotilla_hrana::parse_json;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -28,7 +29,7 @@ impl StatelessEndpoint {
         let report_error =
             |cause| ApiError::from_invalid_request(format!("the request body is invalid: {cause}"));
         let fields: RequestFields =
-            serde_json::from_slice(body).map_err(|error| report_error(error.to_string()))?;
+            parse_json(body).map_err(|error| report_error(error.to_string()))?;
         let (request_type, name, value) = match self {
             Self::Execute => ("execute", "stmt", fields.stmt),
             Self::Batch => ("batch", "batch", fields.batch),

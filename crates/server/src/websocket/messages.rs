@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
+use flotilla_hrana::parse_json;
 use serde::Deserialize;
 use serde::de::Error as _;
 use serde_json::value::RawValue;
@@ -115,7 +116,7 @@ fn locate_value(message: &[u8], value: &RawValue) -> Range<usize> {
 
 /// Finding the references to stored SQL takes a second pass, which `has_stored_sql` enables.
 pub fn parse_message(message: &[u8], has_stored_sql: bool) -> Result<ClientMessage, Error> {
-    let fields: MessageFields = serde_json::from_slice(message)?;
+    let fields: MessageFields = parse_json(message)?;
     Ok(match fields.r#type {
         MessageType::Hello => ClientMessage::Hello { token: fields.jwt.unwrap_or_default() },
         MessageType::Request => ClientMessage::Request {
@@ -131,16 +132,16 @@ pub fn parse_message(message: &[u8], has_stored_sql: bool) -> Result<ClientMessa
 
 impl RequestFields<'_> {
     fn parse_sql_id(&self) -> Result<Option<i32>, Error> {
-        self.sql_id.map(|sql_id| serde_json::from_str(sql_id.get())).transpose()
+        self.sql_id.map(|sql_id| parse_json(sql_id.get().as_bytes())).transpose()
     }
 
     fn find_sql_ids(&self) -> Result<BTreeSet<i32>, Error> {
         let mut statements = Vec::new();
         if let Some(statement) = self.stmt {
-            statements.push(serde_json::from_str::<StatementFields>(statement.get())?);
+            statements.push(parse_json::<StatementFields>(statement.get().as_bytes())?);
         }
         if let Some(batch) = self.batch {
-            let BatchFields { steps } = serde_json::from_str(batch.get())?;
+            let BatchFields { steps } = parse_json(batch.get().as_bytes())?;
             statements.extend(steps.into_iter().map(|step| step.stmt));
         }
         let sql_ids = statements.into_iter().filter_map(|statement| statement.sql_id);

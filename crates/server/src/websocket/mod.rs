@@ -16,6 +16,7 @@ mod stream;
 mod tests;
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -79,14 +80,15 @@ pub async fn upgrade_connection(
     let upgrade = hyper::upgrade::on(&mut request);
     state.clone().spawn_connection(async move {
         let context = SocketContext {
-            state,
+            state: state.clone(),
             database,
             is_abandoned: false.into(),
             client,
             pong_count: watch::Sender::new(0),
             idle_transaction_count: watch::Sender::new(0),
         };
-        if let Err(error) = serve_socket(Arc::new(context), upgrade).await {
+        let serving = pin!(serve_socket(Arc::new(context), upgrade));
+        if let Err(error) = state.overhead_pool.run_connection(serving, || true).await.flatten() {
             tracing::debug!(%error, "a WebSocket connection failed");
         }
     });

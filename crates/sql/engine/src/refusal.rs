@@ -7,7 +7,7 @@
 use std::fmt;
 use std::sync::LazyLock;
 
-use flotilla_hrana::{ResponseWriter, SqlSource, StreamRequest};
+use flotilla_hrana::{BoundedErrors, ResponseWriter, SqlSource, StreamRequest};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_sqlite::Session;
 use memchr::memmem::Finder;
@@ -217,8 +217,8 @@ impl BodySummary {
         // The parser reports a number that is cut after one of these as invalid.
         let length =
             body.iter().rposition(|byte| !b".+-eE".contains(byte)).map_or(0, |index| index + 1);
-        let result =
-            serde_json::Deserializer::from_slice(&body[..length]).deserialize_map(&mut summary);
+        let mut deserializer = serde_json::Deserializer::from_slice(&body[..length]);
+        let result = BoundedErrors(&mut deserializer).deserialize_map(&mut summary);
         summary.is_truncated = result.is_err_and(|error| error.is_eof());
         summary
     }

@@ -2,12 +2,14 @@
 
 use serde::de::DeserializeOwned;
 
+use crate::parse_json;
+
 const ESCAPE_BYTES: usize = br"\u0000".len();
 
 /// Decodes `body`, with U+FFFD for each unpaired surrogate, as JavaScript's own conversion to UTF-8 has.
 pub(crate) fn decode_json<T: DeserializeOwned>(body: &[u8]) -> serde_json::Result<T> {
-    serde_json::from_slice(body).or_else(|error| match replace_unpaired_surrogates(body) {
-        Some(body) => serde_json::from_slice(&body),
+    parse_json(body).or_else(|error| match replace_unpaired_surrogates(body) {
+        Some(body) => parse_json(&body),
         None => Err(error),
     })
 }

@@ -157,3 +157,30 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    /// Replaces a value of any type by a long string.
+    #[test]
+    fn error_quotes_a_bounded_part_of_a_long_string(
+        pointer_index in any::<prop::sample::Index>(),
+        text in "[\\x7f\\n\"é\u{80}]{3000}",
+    ) {
+        let mut body: serde_json::Value = serde_json::from_str(VALID_BODY).unwrap();
+        let pointers = list_pointers(&body, String::new());
+        *body.pointer_mut(&pointers[pointer_index.index(pointers.len())]).unwrap() = text.into();
+        if let Err(error) = Pipeline::decode(body.to_string().as_bytes()) {
+            prop_assert!(error.to_string().len() < 1000, "{error}");
+        }
+    }
+}
+
+fn list_pointers(value: &serde_json::Value, pointer: String) -> Vec<String> {
+    let fields = value.as_object().into_iter().flatten().map(|(key, child)| (key.clone(), child));
+    let elements = value.as_array().into_iter().flatten().enumerate();
+    let children = fields.chain(elements.map(|(index, child)| (index.to_string(), child)));
+    let pointers =
+        children.flat_map(|(key, child)| list_pointers(child, format!("{pointer}/{key}")));
+    pointers.chain([pointer.clone()]).collect()
+}
