@@ -38,6 +38,7 @@ typedef struct {
   int identifiesViolations;
   int hasDisabledKeysInTransaction;
   int initialForeignKeys;
+  int omitsForeignKeyActions;
   const char *checkedParent;
 } FlotillaState;
 

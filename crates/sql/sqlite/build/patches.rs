@@ -419,6 +419,11 @@ pub const PATCHES: &[Patch] = &[
              sqlite3HaltConstraint(pParse, SQLITE_CONSTRAINT_FOREIGNKEY, OE_Abort, 0, P4_STATIC, P5_ConstraintFK);
            }else $0"#,
     ),
+    // SQLite's own flag for this still runs the actions that the schema has cached.
+    patch_unique(
+        "Trigger *pAct = fkActionTrigger(pParse, pTab, pFKey, pChanges);",
+        "if( pParse->db->flotilla.omitsForeignKeyActions ) continue; $0",
+    ),
     // An import can check a file in which a virtual column fails on an old row. Indexes are still checked.
     patch(
         "case PragTyp_INTEGRITY_CHECK: {",

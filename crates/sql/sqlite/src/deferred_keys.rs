@@ -13,6 +13,7 @@ use crate::dropped_parents::DroppedParent;
 use crate::lexer::{Lexer, quote_identifier};
 use crate::meter::Charge;
 use crate::renames::NameIds;
+use crate::reuse::Reuse;
 use crate::schema_queries::convert_name;
 use crate::statement::{RawStatement, Statement};
 use crate::{Connection, Error, MemoryAccount, Schema, extension};
@@ -224,12 +225,26 @@ impl Connection {
         Ok(connection)
     }
 
+    /// Until the open transaction ends, treats each foreign key as deferred and without an action.
+    pub fn replace_foreign_key_actions(&self) -> Result<(), Error> {
+        self.context.restrict_reuse(Reuse::Never);
+        self.query("PRAGMA defer_foreign_keys = ON", &[])?;
+        self.context.with_state(|state| state.omits_foreign_key_actions = 1);
+        self.statements.borrow_mut().clear();
+        Ok(())
+    }
+
     /// Call it before each statement. It discards what an ended transaction has left, including its `SUSPEND`.
     pub(crate) fn reset_foreign_key_state(&self) -> Result<(), Error> {
         if !self.is_autocommit() {
             return Ok(());
         }
         self.renames.take();
+        if self.context.with_state(|state| std::mem::take(&mut state.omits_foreign_key_actions))
+            != 0
+        {
+            self.statements.borrow_mut().clear();
+        }
         self.dropped_parents.borrow_mut().retain(DroppedParent::is_committed);
         let initial_foreign_keys = self.context.with_state(|state| {
             (state.has_skipped_foreign_keys, state.has_kept_violations) = (0, 0);

@@ -39,6 +39,8 @@ pub(crate) struct State {
     pub has_disabled_keys_in_transaction: c_int,
     /// 1 or -1 if foreign keys were on or off before this transaction's first `SUSPEND` or `RESUME`, and otherwise 0.
     pub initial_foreign_keys: c_int,
+    /// Nonzero if the statements of this transaction are compiled without foreign key actions.
+    pub omits_foreign_key_actions: c_int,
     /// Unless null, `PRAGMA foreign_key_check` checks only the keys that reference this table.
     pub checked_parent: *const c_char,
 }
