@@ -50,7 +50,20 @@ Expiry trusts the wall clock. A guard against jumps was not built, because S3 re
 ## Times
 
 A record's time rounds up, so a commit that began in the same millisecond as a client's timestamp is excluded. A database's time is the running maximum, and a replay stops at its first later record, which gives a prefix whatever the clocks do.
-A commit gets its time before its blob is uploaded, so its record can be in the next step. A replay therefore continues through the steps that end within 2 s of the time. A slower commit is in the state at its acknowledgment, and may be missing at its own time.
+A commit gets its time before its blob is uploaded, so its record can be in the next step. The first design therefore continued through the steps that end within 2 s of the time. That guess was wrong:
+a step's own end time can be [seconds or minutes late](bugs/restore-omits-commits-during-snapshot.md).
+
+| Option | Verdict |
+|---|---|
+| Read the end time at the cut | Repairs neither stored steps nor the effect of a wrong clock. Not built |
+| Replay until any record of the shard is 2 s later | One record from a fast clock ends the replay of every database. Not built |
+| Replay until the database's next record | An idle database would replay the rest of the history. Not built |
+| **Search the bases by the database's last commit time** | Chosen. That time never decreases within a lineage, and the deletion events order the bases that lack the database. One step is replayed |
+
+The search grows its distance eightfold and then bisects, so a busy database costs one further read. An unreadable base counts as later, so damage after the next commit does not fail a restore.
+
+If a commit after the timestamp is followed by one before it, a clock was ahead at the first or behind at the second, and the records do not tell which. Finding such a pair would need all later records, so the owner
+notes each reversal as it logs or replays it. The note is a hull for the whole shard, which only says which steps to scan: a database without such a pair is not refused.
 
 ## Restore in place
 

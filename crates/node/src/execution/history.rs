@@ -284,6 +284,13 @@ impl Execution {
             Err(HistoryError::Absent) => {
                 Err(create_range_error(format!("database {name} was deleted at that time")))
             }
+            Err(HistoryError::ReversedTimes { first_ms, next_ms }) => {
+                let (first, next) = (Timestamp(first_ms), Timestamp(next_ms));
+                Err(create_range_error(format!(
+                    "the timestamp is ambiguous, because a node's clock was wrong: database {name} has a commit \
+                     at {first}, and after it one at {next}; pass a timestamp outside those times"
+                )))
+            }
             Err(HistoryError::OtherEncoding) => Err(report_bad_request(format!(
                 "the source has another text encoding than database {name}: import it under a new name"
             ))

@@ -90,25 +90,39 @@ pub fn decode_with_field<T: StoredFormat, F: DeserializeOwned>(
     tag: u32,
 ) -> Result<(T, Option<F>), FormatError> {
     decode_envelope::<T>(bytes)?;
-    decode_payload_with_field(&bytes[HEADER_LENGTH..bytes.len() - CHECKSUM_LENGTH], tag)
+    let payload = &bytes[HEADER_LENGTH..bytes.len() - CHECKSUM_LENGTH];
+    let (value, [field]) = decode_payload_with_fields(payload, [tag])?;
+    Ok((value, field.map(decode_extensible).transpose()?))
 }
 
-/// Like `decode_extensible`, and also returns the field `tag`, which may be even.
-pub(crate) fn decode_payload_with_field<T: DeserializeOwned, F: DeserializeOwned>(
+/// The contents of tagged fields, each unless it is absent.
+type FieldContents<'a, const COUNT: usize> = [Option<&'a [u8]>; COUNT];
+
+/// Like `decode_extensible`, and also returns the fields `tags`, which may be even.
+pub(crate) fn decode_payload_with_fields<T: DeserializeOwned, const COUNT: usize>(
     payload: &[u8],
-    tag: u32,
-) -> Result<(T, Option<F>), FormatError> {
-    let mut field = None;
-    let value = decode_fields(payload, |field_tag, content| {
-        if field_tag == tag {
-            field = Some(decode_extensible(content));
+    tags: [u32; COUNT],
+) -> Result<(T, FieldContents<'_, COUNT>), FormatError> {
+    let (value, mut fields) =
+        postcard::take_from_bytes(payload).map_err(create_corruption_error)?;
+    let mut contents = [None; COUNT];
+    while !fields.is_empty() {
+        let ((tag, content), remainder): ((u32, &[u8]), _) =
+            postcard::take_from_bytes(fields).map_err(create_corruption_error)?;
+        match tags.iter().position(|known| *known == tag) {
+            Some(index) => contents[index] = Some(content),
+            None if tag.is_multiple_of(2) => return Err(FormatError::UnsupportedField(tag)),
+            None => {}
         }
-        field_tag == tag
-    })?;
-    Ok((value, field.transpose()?))
+        fields = remainder;
+    }
+    Ok((value, contents))
 }
 
-fn encode_payload_after<T: StoredFormat>(prefix: &[u8], payload: &impl Serialize) -> Bytes {
+pub(crate) fn encode_payload_after<T: StoredFormat>(
+    prefix: &[u8],
+    payload: &impl Serialize,
+) -> Bytes {
     let header = [prefix, &MAGIC, &T::KIND, &T::VERSION.to_le_bytes()].concat();
     let mut bytes = serialize_after(&header, payload);
     bytes.extend_from_slice(&hash_bytes(&bytes[prefix.len()..]).to_le_bytes());
@@ -152,24 +166,7 @@ pub fn get_format_version(bytes: &[u8]) -> Option<u16> {
 /// tag and a byte string. A field with an odd tag is optional and is skipped. One with an even tag
 /// changes the meaning of the value, and is an error.
 pub fn decode_extensible<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
-    decode_fields(bytes, |_, _| false)
-}
-
-/// `visit_field` returns whether it knows the field.
-fn decode_fields<T: DeserializeOwned>(
-    bytes: &[u8],
-    mut visit_field: impl FnMut(u32, &[u8]) -> bool,
-) -> Result<T, FormatError> {
-    let (value, mut fields) = postcard::take_from_bytes(bytes).map_err(create_corruption_error)?;
-    while !fields.is_empty() {
-        let ((tag, content), remainder): ((u32, &[u8]), _) =
-            postcard::take_from_bytes(fields).map_err(create_corruption_error)?;
-        if !visit_field(tag, content) && tag.is_multiple_of(2) {
-            return Err(FormatError::UnsupportedField(tag));
-        }
-        fields = remainder;
-    }
-    Ok(value)
+    Ok(decode_payload_with_fields(bytes, [])?.0)
 }
 
 pub(crate) fn get_serialized_size(value: &impl Serialize) -> usize {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlobRef, Catalog, DatabaseEntry, DatabaseId, DatabaseMetadata, DatabaseName, IncarnationId,
-    LostRecords, PackId, SegmentRef, Sequence, ShardId, StoredFormat,
+    LostRecords, PackId, SegmentRef, Sequence, ShardId, StoredFormat, TimeReversals,
 };
 
 /// Each level of a `HistoryIndex` has fewer than two to this power references.
@@ -84,6 +84,9 @@ pub struct ShardHistory {
     pub deletion_steps: Vec<HistoryRef<StepLocation>>,
     /// Those after the last of `deletion_steps`, ascending.
     pub deletions: Vec<DeletionEvent>,
+    /// In a tagged field of its own.
+    #[serde(skip)]
+    pub time_reversals: TimeReversals,
 }
 
 impl ShardHistory {

@@ -18,6 +18,7 @@ mod receipt_file;
 mod record;
 mod restrictions;
 mod segment;
+mod time_reversals;
 mod usage;
 mod v1;
 mod v2;
@@ -40,6 +41,7 @@ pub use metadata::*;
 pub use receipt_file::{ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, ReceiptIndex};
 pub use record::{Change, Receipt, ReceiptKey, Record};
 pub use segment::{Section, SectionRef, SegmentIndex, SegmentRef, encode_segments};
+pub use time_reversals::TimeReversals;
 pub use usage::{Usage, UsageReport, UsageTotals};
 pub use validation::is_valid_page_size;
 

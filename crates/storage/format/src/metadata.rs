@@ -6,7 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{decode_payload_with_field, encode_envelope_after};
+use crate::envelope::{
+    decode_payload_with_fields, encode_envelope_after, encode_payload_after, serialize_after,
+};
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     BatchPart, Catalog, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef,
@@ -212,6 +214,7 @@ pub struct Manifest {
 
 /// Even, since a reader that skipped the field would delete the packs of the history.
 const HISTORY_TAG: u32 = 2;
+const TIME_REVERSALS_TAG: u32 = 3;
 
 impl Manifest {
     /// Returns the last record before those of `owner`.
@@ -257,14 +260,23 @@ impl StoredFormat for Manifest {
     }
 
     fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
-        let (manifest, history) = decode_payload_with_field(payload, HISTORY_TAG)?;
-        Ok(Self { history: history.unwrap_or_default(), ..manifest })
+        let (manifest, [history, reversals]) =
+            decode_payload_with_fields(payload, [HISTORY_TAG, TIME_REVERSALS_TAG])?;
+        let history = history.map(decode_extensible).transpose()?.unwrap_or_default();
+        let time_reversals = reversals.map(decode_extensible).transpose()?.unwrap_or_default();
+        Ok(Self { history: ShardHistory { time_reversals, ..history }, ..manifest })
     }
 
     fn encode(&self) -> Bytes {
-        match self.history == ShardHistory::default() {
-            true => encode_envelope_after(&[], self),
-            false => encode_with_field(self, HISTORY_TAG, &self.history),
+        let (history, reversals) = (&self.history, &self.history.time_reversals);
+        if *history == ShardHistory::default() {
+            encode_envelope_after(&[], self)
+        } else if reversals.is_empty() {
+            encode_with_field(self, HISTORY_TAG, history)
+        } else {
+            let history_field = (HISTORY_TAG, serialize_after(&[], history));
+            let reversals_field = (TIME_REVERSALS_TAG, serialize_after(&[], reversals));
+            encode_payload_after::<Self>(&[], &(self, history_field, reversals_field))
         }
     }
 }

@@ -557,8 +557,15 @@ fn create_history() -> (Manifest, HistoryStep) {
         steps,
         deletion_steps: vec![reference],
         deletions,
+        time_reversals: TimeReversals::default(),
     };
     (manifest, step)
+}
+
+fn create_manifest_with_time_reversal() -> Manifest {
+    let mut manifest = create_history().0;
+    manifest.history.time_reversals.add_record(Sequence(8), 35, 45);
+    manifest
 }
 
 #[test]
@@ -566,6 +573,7 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     use flotilla_format::archive::*;
     let (manifest, step) = create_history();
     check_golden_file("manifest-with-history", 4, manifest);
+    check_golden_file("manifest-with-time-reversal", 5, create_manifest_with_time_reversal());
     check_golden_file("history-step", 4, step);
     let mut history = LogHistory::default();
     history.0.push_reference(50, 0xbeef);
@@ -619,6 +627,7 @@ proptest! {
         }
         let (manifest, step) = create_history();
         prop_assert!(check_object(manifest, offset, byte) && check_object(step, offset, byte));
+        prop_assert!(check_object(create_manifest_with_time_reversal(), offset, byte));
         prop_assert!(check_object(create_usage_report(), offset, byte));
     }
 }

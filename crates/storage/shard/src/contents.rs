@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flotilla_budget::{Account, Charge, Kind, WriteBudget};
 use flotilla_format::{
     Change, DatabaseMetadata, DatabaseName, DeletionEvent, FormatError, Manifest, Record, Sequence,
-    UsageTotals,
+    TimeReversals, UsageTotals,
 };
 use flotilla_pages::{PackSet, Version};
 
@@ -27,6 +27,8 @@ pub(crate) struct ShardContents {
     pub receipts: Receipts,
     /// Those after the checkpoint.
     pub deletions: Vec<DeletionEvent>,
+    /// Those of the whole history.
+    pub time_reversals: TimeReversals,
     /// Includes the records of deleted databases.
     pub backlog: Backlog,
     /// Is charged for replayed records, and for changes of metadata.
@@ -50,6 +52,7 @@ impl ShardContents {
             usage: UsageTotals::default(),
             receipts,
             deletions: Vec::new(),
+            time_reversals: manifest.history.time_reversals.clone(),
             backlog: Backlog::default(),
             account: budget.create_account(),
         };
@@ -118,6 +121,11 @@ impl ShardContents {
             self.receipts.insert(receipt);
         }
         let sequence = self.sequence;
+        if let Change::Commit { .. } | Change::Replace { .. } | Change::Delete = change
+            && let Some(Database { metadata, .. }) = self.databases.get(&name)
+        {
+            self.time_reversals.add_record(sequence, unix_time_ms, metadata.last_commit_at_ms);
+        }
         let first_creation_ms = match change {
             Change::Undelete { created_at_ms, .. } => Some(created_at_ms),
             _ => None,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{
     Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, DeletionEvent, Epoch, FormatError, Lsn,
-    Manifest, PackId, Sequence, StoredFormat, UsageTotals,
+    Manifest, PackId, Sequence, ShardHistory, StoredFormat, TimeReversals, UsageTotals,
 };
 use flotilla_pages::{Layers, PackSet, PackWriter, Version};
 use flotilla_runtime::Pool;
@@ -61,6 +61,7 @@ struct Cut {
     databases: Vec<DatabaseCut>,
     deleted: Vec<DatabaseName>,
     deletions: Vec<DeletionEvent>,
+    time_reversals: TimeReversals,
     receipts: ReceiptCut,
     /// `databases` have theirs too.
     usage: UsageTotals,
@@ -197,7 +198,7 @@ impl Shard {
             last_commit_ms.unwrap_or(0),
             deletions,
         );
-        let history = step.await;
+        let history = ShardHistory { time_reversals: cut.time_reversals.clone(), ..step.await };
         let (flushed_bytes, _) =
             join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
         context.log.wait_until_durable(cut.last_lsn).await;
@@ -325,6 +326,7 @@ impl Shard {
             usage,
             deleted: contents.catalog.deleted.iter().cloned().collect(),
             deletions: contents.deletions.clone(),
+            time_reversals: contents.time_reversals.clone(),
             sequence: contents.sequence,
             receipts: contents.receipts.take_cut(&self.context),
             last_lsn: state.positions.last_lsn,

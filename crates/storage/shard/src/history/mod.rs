@@ -3,6 +3,7 @@
 //! Each snapshot also stores a `HistoryStep`: the manifest that it replaces, and the logs with the records between the
 //! two. The packs of a step stay until it has expired, and the logs keep their segments as long.
 
+mod chain;
 mod deletions;
 mod expiry;
 mod rebuild;
@@ -35,6 +36,9 @@ pub enum HistoryError {
     /// An open connection cannot change its encoding.
     #[error("the source has another text encoding than the database")]
     OtherEncoding,
+    /// The database has a commit at `first_ms`, which is after the requested time, and then one at `next_ms`, which is not.
+    #[error("the times of the database's commits run backwards")]
+    ReversedTimes { first_ms: u64, next_ms: u64 },
     #[error("{0}")]
     Incomplete(String),
 }

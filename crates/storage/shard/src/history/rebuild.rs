@@ -1,27 +1,28 @@
 //! Rebuilds an earlier version of one database from the base of a step and a prefix of its records.
+//!
+//! Only the database's own records and bases decide where it ends. The end time of a step is a bound on its records,
+//! which a slow snapshot or a wrong clock can make much too late.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
 
 use flotilla_budget::{Kind, WriteBudget};
 use flotilla_format::{
-    Change, DatabaseId, DatabaseName, HistoryRef, HistoryStep, IncarnationId, LogEntry,
-    LostRecords, Manifest, Record, Sequence, StepLocation,
+    Change, DatabaseId, DatabaseName, DeletionEvent, HistoryRef, HistoryStep, IncarnationId,
+    Lineage, LogEntry, LostRecords, Manifest, Record, Sequence, StepLocation, TimeReversals,
 };
-use flotilla_log::{LogReaders, read_log_tail, read_record_bytes, read_retained_entries};
-use flotilla_pages::{PackReference, PackSet, PageError, Version};
-use futures::{StreamExt, stream};
+use flotilla_log::{LogReaders, read_log_tail, read_retained_entries};
+use flotilla_pages::{PackReference, PackSet, Version};
 
-use super::{HistoryError, create_step_search};
+use super::HistoryError;
+use super::chain::StepChain;
 use crate::Shard;
 use crate::contents::ShardContents;
+use crate::database::Database;
 
-/// A commit gets its time before its upload, so its record can be in the step after the one with that time.
-const MAX_LOGGING_DELAY: Duration = Duration::from_secs(2);
-/// A blob shows its database only once all of it has been read.
-const MAX_CONCURRENT_BLOBS: usize = 4;
+/// Most databases have their next commit soon, so the search for it begins with small distances.
+const SEARCH_GROWTH_FACTOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub enum HistoryPoint {
@@ -37,57 +38,199 @@ pub struct EarlierVersion {
     _packs: Vec<PackReference>,
 }
 
-/// The state of one database name.
-struct Replay<'a> {
+/// The lineage of one database in a history.
+struct Rebuild<'a> {
+    chain: StepChain<'a>,
     name: &'a DatabaseName,
-    point: HistoryPoint,
+    lineage: Lineage,
+}
+
+/// The state of that database, from the base of `step` on.
+struct Replay {
+    step_number: u64,
+    step: Arc<HistoryStep>,
     /// Not the shard's own, whose entries decide what is deleted.
     packs: PackSet,
     contents: ShardContents,
 }
 
-impl HistoryPoint {
-    fn is_before_end_of(self, step: &HistoryRef<StepLocation>) -> bool {
-        match self {
-            Self::Time(time_ms) => time_ms < step.end_time_ms,
-            Self::Record(sequence) => sequence <= step.target.last_sequence,
-        }
-    }
-
-    fn is_before_record(self, sequence: Sequence, record: &Record) -> bool {
-        match (self, &record.change) {
-            (Self::Record(end), _) => end <= sequence,
-            (
-                Self::Time(_),
-                Change::Configure { .. }
-                | Change::Unchanged
-                | Change::Usage { .. }
-                | Change::Sync { .. },
-            ) => false,
-            (Self::Time(time_ms), _) => time_ms < record.unix_time_ms,
-        }
-    }
+/// Returns whether the time of `record` is that of a state of its database.
+fn is_timed_change(record: &Record) -> bool {
+    !matches!(
+        record.change,
+        Change::Configure { .. } | Change::Unchanged | Change::Usage { .. } | Change::Sync { .. }
+    )
 }
 
-impl Replay<'_> {
-    fn apply_record(
-        &mut self,
-        sequence: Sequence,
-        record: Record,
-        lost: &LostRecords,
-    ) -> Result<ControlFlow<()>, PageError> {
-        if record.name == *self.name && self.point.is_before_record(sequence, &record) {
-            return Ok(ControlFlow::Break(()));
+impl Rebuild<'_> {
+    fn is_own_record(&self, record: &Record) -> bool {
+        record.name == *self.name && record.database_id.get_lineage() == self.lineage
+    }
+
+    async fn load_base(
+        &self,
+        is_match: impl Fn(&HistoryRef<StepLocation>) -> bool,
+    ) -> Result<Replay, HistoryError> {
+        let (step_number, step) = self.chain.find_step(is_match).await?;
+        let databases =
+            step.databases.iter().filter(|entry| entry.name == *self.name).cloned().collect();
+        let base = Manifest {
+            checkpoint: step.checkpoint,
+            databases,
+            catalog: step.catalog.clone(),
+            ..Manifest::default()
+        };
+        let shard = self.chain.shard;
+        let packs = PackSet::new(shard.id, shard.context.page_store.clone());
+        let mut contents = ShardContents::load_snapshot(&packs, &WriteBudget::new(u64::MAX), &base);
+        contents.load_databases(&packs, Some([self.name.clone()].into())).await?;
+        contents.databases.retain(|_, database| database.metadata.id.get_lineage() == self.lineage);
+        Ok(Replay { step_number, step, packs, contents })
+    }
+
+    fn get_database<'a>(&self, replay: &'a Replay) -> Option<&'a Database> {
+        replay.contents.databases.get(self.name)
+    }
+
+    fn get_version(&self, replay: &Replay) -> Option<Arc<Version>> {
+        Some(self.get_database(replay)?.get_logged_version().clone())
+    }
+
+    /// Applies the database's records before the first that `is_end`, which it returns.
+    async fn replay_until(
+        &self,
+        Replay { step, packs, contents, .. }: &mut Replay,
+        is_end: impl Fn(Sequence, &Record) -> bool,
+    ) -> Result<Option<(Sequence, Record)>, HistoryError> {
+        let apply_record = |sequence, record: Record| {
+            if !self.is_own_record(&record) {
+                return Ok(ControlFlow::Continue(()));
+            } else if is_end(sequence, &record) {
+                return Ok(ControlFlow::Break((sequence, record)));
+            }
+            if sequence > step.lost.last_sequence || contents.find_conflict(&record).is_none() {
+                let record = Record { receipt: None, ..record };
+                let bytes = contents.compute_replay_bytes(&record);
+                let mut charge = contents.account.force_charge(Kind::Inherited, bytes);
+                contents.apply_record(packs, record, 0, Some(&mut charge))?;
+            }
+            Ok(ControlFlow::Continue(()))
+        };
+        self.chain.visit_records(step, apply_record).await
+    }
+
+    async fn rebuild_before_record(
+        &self,
+        end_sequence: Sequence,
+    ) -> Result<Option<Arc<Version>>, HistoryError> {
+        let mut replay = self.load_base(|step| end_sequence <= step.target.last_sequence).await?;
+        self.replay_until(&mut replay, |sequence, _| end_sequence <= sequence).await?;
+        Ok(self.get_version(&replay))
+    }
+
+    /// Returns the first deletion or undelete after `time_ms` that a snapshot has.
+    async fn find_later_event(&self, time_ms: u64) -> Result<Option<Sequence>, HistoryError> {
+        let mut sequence = None;
+        let find_event = |events: &[DeletionEvent]| {
+            let mut events = events.iter().filter(|event| {
+                event.metadata.id.get_lineage() == self.lineage && event.unix_time_ms > time_ms
+            });
+            sequence = sequence.or(events.next().map(|event| event.sequence));
+        };
+        let StepChain { shard, manifest, .. } = &self.chain;
+        shard.visit_stored_events(manifest, |step| step.end_time_ms > time_ms, find_event).await?;
+        Ok(sequence)
+    }
+
+    /// Replays the last step whose base has no change of the database after `time_ms`.
+    async fn rebuild_at_time(
+        &self,
+        time_ms: u64,
+        reversals: &TimeReversals,
+    ) -> Result<Option<Arc<Version>>, HistoryError> {
+        let event_sequence = self.find_later_event(time_ms).await?;
+        let is_later = |replay: &Replay| {
+            event_sequence.is_some_and(|sequence| sequence <= replay.step.checkpoint)
+                || (self.get_database(replay))
+                    .is_some_and(|database| database.metadata.last_commit_at_ms > time_ms)
+        };
+        let mut replay = self.load_base(|step| time_ms < step.end_time_ms).await?;
+        // Clocks that differ can put the start of a history before its first base.
+        if is_later(&replay) {
+            return Err(HistoryError::Incomplete("it begins with a later commit".to_owned()));
         }
-        let is_dropped =
-            || sequence <= lost.last_sequence && self.contents.find_conflict(&record).is_some();
-        if record.name == *self.name && !is_dropped() {
-            let record = Record { receipt: None, ..record };
-            let bytes = self.contents.compute_replay_bytes(&record);
-            let mut charge = self.contents.account.force_charge(Kind::Inherited, bytes);
-            self.contents.apply_record(&self.packs, record, 0, Some(&mut charge))?;
+        let (mut end_number, mut end_error, mut distance) = (self.chain.last_number + 1, None, 1);
+        let mut base_versions = Vec::from_iter(self.get_version(&replay));
+        while replay.step_number + 1 < end_number {
+            let number = replay.step_number + distance.min((end_number - replay.step_number) / 2);
+            match self.load_base(|step| number <= step.number).await {
+                Ok(base) if !is_later(&base) => {
+                    base_versions.extend(self.get_version(&base));
+                    (replay, distance) = (base, distance.saturating_mul(SEARCH_GROWTH_FACTOR));
+                }
+                // Damage after the database's next record does not matter.
+                result => (end_number, end_error) = (number, result.err()),
+            }
         }
-        Ok(ControlFlow::Continue(()))
+        let is_end = |_, record: &Record| is_timed_change(record) && record.unix_time_ms > time_ms;
+        match self.replay_until(&mut replay, is_end).await? {
+            Some((sequence, record)) => {
+                self.check_reversals(time_ms, sequence, &record, reversals).await?
+            }
+            None if end_number > self.chain.last_number => {}
+            None => {
+                let cause = || format!("step {} lacks its next commit", replay.step_number);
+                return Err(end_error.unwrap_or_else(|| HistoryError::Incomplete(cause())));
+            }
+        }
+        // The earliest layers of the version are no result of a later compaction, whose damage a restore is to remedy.
+        let get_identity = |version: &Version| (version.database_id, version.transaction_id);
+        Ok(self.get_version(&replay).map(|version| {
+            let mut versions = base_versions.into_iter();
+            versions.find(|base| get_identity(base) == get_identity(&version)).unwrap_or(version)
+        }))
+    }
+
+    /// Fails if `end`, which is the first record after `time_ms`, is followed by one that is not after that time.
+    async fn check_reversals(
+        &self,
+        time_ms: u64,
+        end_sequence: Sequence,
+        end: &Record,
+        reversals: &TimeReversals,
+    ) -> Result<(), HistoryError> {
+        // The millisecond before a restore names the state that it has replaced, whatever the clocks show.
+        if matches!(end.change, Change::Replace { .. }) && end.unix_time_ms == time_ms + 1 {
+            return Ok(());
+        }
+        let find_earlier_time = |sequence, record: Record| {
+            let is_reversed = sequence > end_sequence
+                && self.is_own_record(&record)
+                && is_timed_change(&record)
+                && record.unix_time_ms <= time_ms;
+            Ok(match is_reversed {
+                true => ControlFlow::Break(record.unix_time_ms),
+                false => ControlFlow::Continue(()),
+            })
+        };
+        let mut known_sequence = end_sequence;
+        for sequences in reversals.list_crossing_records(time_ms) {
+            while known_sequence < *sequences.end() {
+                let next_sequence = (known_sequence + 1).max(*sequences.start());
+                let (number, step) =
+                    self.chain.find_step(|step| next_sequence <= step.target.last_sequence).await?;
+                if let Some(next_ms) = self.chain.visit_records(&step, find_earlier_time).await? {
+                    return Err(HistoryError::ReversedTimes {
+                        first_ms: end.unix_time_ms,
+                        next_ms,
+                    });
+                } else if number == self.chain.last_number {
+                    return Ok(());
+                }
+                known_sequence = step.logs.last().map_or(next_sequence, |(_, last)| *last);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -101,95 +244,21 @@ impl Shard {
         point: HistoryPoint,
     ) -> Result<EarlierVersion, HistoryError> {
         let mut open_packs = self.packs.open_all_packs();
-        let (manifest, last_sequence) = {
+        let (manifest, last_sequence, reversals) = {
             let state = self.lock_if_serving()?;
-            (self.get_manifest(), state.contents.sequence)
+            (self.get_manifest(), state.contents.sequence, state.contents.time_reversals.clone())
         };
         self.wait_until_durable().await;
-        let search = create_step_search(&self.context.store, self.id);
-        // The records after the checkpoint form a last step, which has no reference.
-        let read_step = async |previous_number: u64| {
-            let is_match = |step: &HistoryRef<_>| {
-                step.number > previous_number && point.is_before_end_of(step)
-            };
-            Ok::<_, HistoryError>(
-                match search.find_first(&manifest.history.steps, is_match).await {
-                    Ok(Some((reference, step))) => (Some(reference), step),
-                    Ok(None) => (None, Arc::new(self.describe_step(&manifest, last_sequence))),
-                    Err(unreadable) => return Err(unreadable.error.into()),
-                },
-            )
+        let chain = StepChain::new(self, manifest, last_sequence);
+        let rebuild = Rebuild { chain, name, lineage: id.get_lineage() };
+        let version = match point {
+            HistoryPoint::Time(time_ms) => rebuild.rebuild_at_time(time_ms, &reversals).await?,
+            HistoryPoint::Record(sequence) => rebuild.rebuild_before_record(sequence).await?,
         };
-        let (mut reference, mut step) = read_step(0).await?;
-        let mut replay = self.load_base(name, point, &step).await?;
-        while self.replay_step(&mut replay, &step).await?.is_continue()
-            && let (Some(HistoryRef { number, end_time_ms, .. }), HistoryPoint::Time(time_ms)) =
-                (reference, point)
-            && Duration::from_millis(end_time_ms - time_ms) < MAX_LOGGING_DELAY
-        {
-            (reference, step) = read_step(number).await?;
-        }
-        let database = replay.contents.databases.get(name);
-        let database =
-            database.filter(|database| database.metadata.id.get_lineage() == id.get_lineage());
-        let version = database.ok_or(HistoryError::Absent)?.get_logged_version().clone();
+        let version = version.ok_or(HistoryError::Absent)?;
         let packs =
             version.layers.iter().filter_map(|layer| open_packs.remove(&layer.reference.pack));
         Ok(EarlierVersion { _packs: packs.collect(), version })
-    }
-
-    async fn load_base<'a>(
-        &self,
-        name: &'a DatabaseName,
-        point: HistoryPoint,
-        step: &HistoryStep,
-    ) -> Result<Replay<'a>, HistoryError> {
-        let databases =
-            step.databases.iter().filter(|entry| entry.name == *name).cloned().collect();
-        let base = Manifest {
-            checkpoint: step.checkpoint,
-            databases,
-            catalog: step.catalog.clone(),
-            ..Manifest::default()
-        };
-        let packs = PackSet::new(self.id, self.context.page_store.clone());
-        let mut contents = ShardContents::load_snapshot(&packs, &WriteBudget::new(u64::MAX), &base);
-        contents.load_databases(&packs, Some([name.clone()].into())).await?;
-        // Clocks that differ can put the start of a history before its first base.
-        let last_commit_ms =
-            contents.databases.get(name).map_or(0, |database| database.metadata.last_commit_at_ms);
-        match point {
-            HistoryPoint::Time(time_ms) if time_ms < last_commit_ms => {
-                Err(HistoryError::Incomplete("the history begins with a later commit".to_owned()))
-            }
-            _ => Ok(Replay { name, point, packs, contents }),
-        }
-    }
-
-    /// Breaks once it has reached the point of `replay`.
-    async fn replay_step(
-        &self,
-        replay: &mut Replay<'_>,
-        step: &HistoryStep,
-    ) -> Result<ControlFlow<()>, HistoryError> {
-        let (store, mut known_sequence) = (&self.context.store, step.checkpoint);
-        for &(incarnation, last_sequence) in &step.logs {
-            let entries =
-                self.read_log_range(incarnation, known_sequence, last_sequence, &step.lost).await?;
-            known_sequence = last_sequence;
-            let reads = stream::iter(entries.into_values()).map(|entry| async move {
-                (entry.sequence, read_record_bytes(store, &entry.payload).await)
-            });
-            let mut reads = reads.buffered(MAX_CONCURRENT_BLOBS);
-            while let Some((sequence, bytes)) = reads.next().await {
-                let record = Record::decode(&bytes?).map_err(PageError::from)?;
-                if replay.apply_record(sequence, record, &step.lost)?.is_break() {
-                    return Ok(ControlFlow::Break(()));
-                }
-                tokio::task::coop::consume_budget().await;
-            }
-        }
-        Ok(ControlFlow::Continue(()))
     }
 
     /// Returns all records after `known_sequence` up to `last_sequence` that are not `lost`.

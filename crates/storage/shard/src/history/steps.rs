@@ -97,6 +97,7 @@ impl Shard {
         let start_time_ms =
             self.compute_next_start_ms(history).max(base.history.start_time_ms).max(1);
         history.start_time_ms = start_time_ms;
+        history.time_reversals.remove_expired(start_time_ms);
         history.deletion_steps.retain(|step| step.end_time_ms > start_time_ms);
         // A later event of the same name decides what an earlier one means, so it stays as long.
         if history.deletion_steps.is_empty() {

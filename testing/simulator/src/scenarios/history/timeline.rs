@@ -12,8 +12,6 @@ use crate::executor::random::{self, choose_item};
 use crate::executor::sleep;
 use crate::statistics::count_event;
 
-/// A commit that takes longer may be missing from the state at its own time.
-const MAX_EXACT_DURATION: Duration = Duration::from_secs(2);
 /// SQLite's header has the counters that a restore raises.
 const HEADER_BYTES: usize = 100;
 
@@ -261,8 +259,7 @@ impl<'a> Timeline<'a> {
             state.commit_time_ms.unwrap_or(convert_time(state.request_time).0) <= time.0
         };
         let must_be_included = |state: &State| {
-            let is_exact = state.response_time - state.request_time < MAX_EXACT_DURATION
-                && state.response_time < *request_time;
+            let is_exact = state.response_time < *request_time;
             convert_time(state.response_time) < *time
                 || is_exact && state.commit_time_ms.is_some_and(|time_ms| time_ms <= time.0)
         };
