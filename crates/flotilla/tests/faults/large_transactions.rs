@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use flotilla_testkit::{CacheState, Cluster};
+use flotilla_teststore::RequestKind;
 use futures::future::try_join_all;
 use serde_json::json;
 
@@ -35,6 +36,36 @@ async fn large_updates_of_many_databases_succeed_at_once_and_survive_a_kill() ->
     let query = "SELECT count(*) FROM items WHERE value = rowid AND (SELECT * FROM pragma_quick_check) = 'ok'";
     let counts = try_join_all(names.iter().map(|name| client.query_integer(name, query))).await?;
     ensure!(counts == [20_000; 12], "{counts:?}");
+    Ok(())
+}
+
+/// Each update leaves a tenth of the old pages, and no snapshot starts a merge.
+#[tokio::test(flavor = "multi_thread")]
+async fn large_updates_between_two_snapshots_add_a_bounded_number_of_layers() -> Result<()> {
+    let config = configure_cluster(1)
+        .with_node_flag("--statement-timeout", "2m")
+        .with_node_flag("--snapshot-period", "1h");
+    let cluster = Cluster::start(config).await?;
+    let client = cluster.get_client(0);
+    client.create_database("app").await?;
+    let fill_table = FILL_TABLE[1].replace("20000", "6000").replace("zeroblob", "randomblob");
+    client.execute_sql("app", &[FILL_TABLE[0], &fill_table]).await?;
+    for _ in 0..12 {
+        client.execute_sql("app", &["UPDATE items SET value = value + 1 WHERE rowid % 10"]).await?;
+    }
+    ensure!(cluster.sum_metric("flotilla_large_commits_total").await? == 13.0);
+    cluster.kill_all_nodes();
+
+    // An export downloads every layer.
+    let path = cluster.get_directory().join("app.db").display().to_string();
+    ensure!(cluster.create_bucket_command(&["export", "app", &path]).status().await?.success());
+    let counters = cluster.get_store().get_counters().await?;
+    let reads = counters.sum_requests(|row| row.kind == RequestKind::Get && row.caller == "tool");
+    ensure!(reads.downloaded_bytes < 6 * std::fs::metadata(path)?.len(), "{reads:?}");
+    cluster.start_stopped_nodes(CacheState::Deleted).await?;
+    cluster.wait_until_healthy().await?;
+    let query = "SELECT count(*) FROM items WHERE value = iif(rowid % 10, 12, 0)";
+    ensure!(client.query_integer("app", query).await? == 6000);
     Ok(())
 }
 

@@ -75,7 +75,7 @@ pub(crate) struct OpenLayer {
 /// Sorted by region, and newest first within a region.
 pub type Layers = Arc<[Arc<Layer>]>;
 
-pub(crate) fn get_region_layers(layers: &[Arc<Layer>], region: u32) -> &[Arc<Layer>] {
+pub fn get_region_layers(layers: &[Arc<Layer>], region: u32) -> &[Arc<Layer>] {
     let start = layers.partition_point(|layer| layer.reference.region < region);
     let end = layers.partition_point(|layer| layer.reference.region <= region);
     &layers[start..end]

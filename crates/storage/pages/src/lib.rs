@@ -29,7 +29,7 @@ mod working_set;
 pub use cache::{CacheConfig, PageError, PageStore};
 pub use device::{CacheDevice, Extent, NoCacheDevice};
 pub use disk_index::has_disk_index;
-pub use layer::{Layer, Layers, PackReference, PackSet};
+pub use layer::{Layer, Layers, PackReference, PackSet, get_region_layers};
 pub use merge::{Merge, MergedLayer, Replacement};
 pub use pack_writer::PackWriter;
 pub use prefetch::{LoadGuard, ReadHistory};

@@ -209,10 +209,10 @@ impl<'a> RegionPages<'a> {
     ) -> Result<Vec<(u32, RegionPage)>, FormatError> {
         let slice = |range: Range<usize>| {
             let create_error = || FormatError::Corrupt(format!("no layer has bytes {range:?}"));
-            bytes.get(range.clone()).map(|slice| bytes.slice_ref(slice)).ok_or_else(create_error)
+            bytes.get(range.clone()).ok_or_else(create_error)
         };
         let reference = &layer.reference;
-        let index = reference.decode_index(&slice(0..reference.index_length as usize)?)?;
+        let index = reference.decode_index(slice(0..reference.index_length as usize)?)?;
         let is_needed = |entry: &LayerPage| {
             self.page_numbers.contains(&entry.page_number)
                 && self.pages.get(&entry.page_number).is_none_or(RegionPage::is_diff)
@@ -221,10 +221,11 @@ impl<'a> RegionPages<'a> {
         let decode_page = |entry: LayerPage| {
             let encoded = slice(entry.get_range(reference))?;
             let page = if entry.is_diff() {
-                RegionPage::Decoded(PageContent::Diff(entry.decode_diff(&encoded)?))
+                RegionPage::Decoded(PageContent::Diff(entry.decode_diff(encoded)?))
             } else {
-                entry.decode_into(&encoded, &mut buffer)?;
-                RegionPage::Encoded(entry, encoded)
+                entry.decode_into(encoded, &mut buffer)?;
+                // A slice would retain the whole layer, and a region can need a page of each of its layers.
+                RegionPage::Encoded(entry, Bytes::copy_from_slice(encoded))
             };
             Ok((entry.page_number, page))
         };
@@ -255,5 +256,24 @@ impl PageStore {
             }
         }
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_format::{DatabaseId, Epoch, PackId};
+
+    use super::*;
+
+    #[test]
+    fn gathered_page_does_not_retain_the_bytes_of_its_layer() {
+        let (mut builder, mut bytes) = (LayerBuilder::default(), Vec::new());
+        (1..=3).for_each(|page_number| builder.add_page(page_number, &[7; 512]));
+        let reference = builder.finish(0, PackId { epoch: Epoch(1), id: 1 }, &mut bytes);
+        let (layer, bytes) = (Layer::open_detached(reference), Bytes::from(bytes));
+        let version = Version::new(DatabaseId(1), 1, 512, 1, Arc::new([layer.clone()]));
+        let pages = RegionPages::new(&version, 0).decode_needed_pages(&layer, bytes.clone());
+        assert_eq!(pages.as_ref().map(Vec::len), Ok(1));
+        assert!(bytes.is_unique());
     }
 }

@@ -10,7 +10,9 @@ use flotilla_format::{
     Change, DatabaseId, DatabaseMetadata, DatabaseName, LayerBuilder, Lsn, Payload, REGION_BYTES,
     Record,
 };
-use flotilla_pages::{Layer, Layers, Page, PageError, ReadHistory, Version, VersionSummary};
+use flotilla_pages::{
+    Layer, Layers, Page, PageError, ReadHistory, Version, VersionSummary, get_region_layers,
+};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use futures::FutureExt;
@@ -27,6 +29,9 @@ pub(crate) const MAX_CONCURRENT_PACKS: usize =
 const MIN_PACK_PAGE_BYTES: usize = 4 << 20;
 /// A layer gets the unchanged pages of its region too if they add at most this fraction.
 const MAX_UNCHANGED_DIVISOR: usize = 32;
+/// A large commit replaces the layers of a region rather than let them hold its pages more often than this. Merges begin
+/// only with a snapshot, and writes wait for them at this ratio.
+const MAX_REGION_COPY_COUNT: usize = 3;
 /// The number of pages that take about 0.5 ms to compress.
 const PAGES_PER_YIELD: usize = 128;
 
@@ -141,7 +146,7 @@ impl Shard {
                 // A version that lasted through the upload would keep its pages charged after their snapshot.
                 let base = self.get_latest_version(name, database_id)?;
                 self.add_unstored_pages(&base, range.clone(), &mut pages)?;
-                self.complete_region(&base, range, &mut pages)?;
+                self.complete_region(&base, region, range, &mut pages)?;
                 page_bytes += pages.len() * page_size as usize;
                 pack_pages.extend((!pages.is_empty()).then_some((region, pages)));
             }
@@ -186,13 +191,34 @@ impl Shard {
 
     /// Adds the rest of `range` if that is small, as the interior pages are after an update of all rows. They would
     /// keep the old layers in the cache, until compaction has downloaded and uploaded the whole region again.
+    /// It also adds any rest if the region's layers would exceed `MAX_REGION_COPY_COUNT`.
     fn complete_region(
         &self,
-        base: &Version,
+        base: &Arc<Version>,
+        region: u32,
         range: RangeInclusive<u32>,
         pages: &mut Pages,
     ) -> Result<(), ShardError> {
-        let unchanged_numbers = Vec::from_iter(range.filter(|number| !pages.contains_key(number)));
+        let unchanged_numbers =
+            Vec::from_iter(range.clone().filter(|number| !pages.contains_key(number)));
+        let old_layers = get_region_layers(&base.layers, region).iter();
+        let old_count: usize = old_layers.map(|layer| layer.reference.page_count as usize).sum();
+        if !pages.is_empty()
+            && !unchanged_numbers.is_empty()
+            && old_count + pages.len() > MAX_REGION_COPY_COUNT * range.clone().count()
+        {
+            let (page_store, version) = (self.context.page_store.clone(), base.clone());
+            let read = async move { page_store.read_region(&version, region).await };
+            let bytes =
+                self.block_while_serving(self.context.runtime.run_on(Pool::Background, read))?;
+            // The old layers remain if one of them cannot be read.
+            for (page_number, page) in
+                range.zip(bytes.unwrap_or_default().chunks(base.page_size as usize))
+            {
+                pages.entry(page_number).or_insert_with(|| page.to_vec().into());
+            }
+            return Ok(());
+        }
         if unchanged_numbers.len() > pages.len() / MAX_UNCHANGED_DIVISOR {
             return Ok(());
         }
