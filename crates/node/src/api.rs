@@ -1,6 +1,7 @@
 //! The requests that a node accepts, and their results.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_engine::{CursorPosition, SqlOptions};
@@ -110,6 +111,10 @@ pub enum Operation {
     ReadExport {
         transfer: TransferId,
         region: u32,
+    },
+    /// Fails if an export that has run for `elapsed_time` must stop: for its credential, `block_reads` or a `Cancel`.
+    CheckExport {
+        elapsed_time: Duration,
     },
     /// Replies with `Import`. The database does not exist until `FinishImport`.
     BeginImport {

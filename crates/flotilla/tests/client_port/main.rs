@@ -23,6 +23,7 @@ mod socket;
 mod sql_routes;
 mod startup;
 mod streaming;
+mod token_exports;
 mod transactions;
 mod uncounted_memory;
 mod unsafe_clients;

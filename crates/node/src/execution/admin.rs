@@ -131,7 +131,11 @@ impl Execution {
         &self,
         statement_id: Option<u64>,
     ) -> Result<Reply, Failure> {
-        let volume_id = create_volume_id(&self.shard, self.open_database().await?.metadata.id);
+        let id = self.open_database().await?.metadata.id;
+        if statement_id.is_none() {
+            self.executor.cancellations.record_time(id, self.executor.runtime.get_monotonic_time());
+        }
+        let volume_id = create_volume_id(&self.shard, id);
         Ok(Reply::Count(self.executor.engine.cancel_statements(volume_id, statement_id)))
     }
 

@@ -2,6 +2,7 @@
 
 mod admin;
 mod attempts;
+mod cancellations;
 mod cursors;
 mod deletions;
 mod duplicates;
@@ -34,6 +35,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
+use self::cancellations::Cancellations;
 use self::deletions::RecentDeletions;
 pub(crate) use self::history::describe_deletion;
 use self::keyed_outcomes::KeyedOutcomes;
@@ -58,6 +60,7 @@ pub(crate) struct Executor {
     attempts: Attempts,
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
+    cancellations: Cancellations,
     small_pull_permits: Semaphore,
     pull_buffers: RegionBuffers,
     rate_limiter: RateLimiter,
@@ -135,6 +138,7 @@ impl Executor {
             attempts: Attempts::default(),
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
+            cancellations: Cancellations::default(),
             small_pull_permits: Semaphore::new(pulls::MAX_CONCURRENT_SMALL_PULLS),
             pull_buffers: RegionBuffers::default(),
             rate_limiter: RateLimiter::default(),
@@ -192,6 +196,7 @@ impl Executor {
         self.rate_limiter.remove_idle(self.runtime.get_monotonic_time());
         self.recent_failures.remove_expired(self.runtime.get_monotonic_time());
         self.transfers.remove_idle(self.runtime.get_monotonic_time());
+        self.cancellations.remove_expired(self.runtime.get_monotonic_time());
         self.attempts.remove_finished(|sender, request_id| {
             let first_open_id = if is_sealed(sender) { u64::MAX } else { 0 };
             request_id < self.context.senders.record_progress(sender, first_open_id)
@@ -281,6 +286,7 @@ impl Execution {
                 self.executor.context.log.request_confirmation();
                 self.read_export(transfer, region).await
             }
+            Operation::CheckExport { elapsed_time } => self.check_export(elapsed_time).await,
             Operation::BeginImport { page_size } => self.begin_import(page_size).await,
             Operation::WriteImport { transfer, region } => {
                 self.write_import(transfer, region).await
@@ -308,6 +314,7 @@ fn is_allowed(request: &Request) -> bool {
                 | DescribeWithUsage
                 | BeginExport
                 | ReadExport { .. }
+                | CheckExport { .. }
                 | EndTransfer { .. }
                 | Pull(_)
         )

@@ -49,14 +49,19 @@ impl Transfers {
     ) -> Result<Export, NodeError> {
         let kind = match credential {
             Credential::Admin => TransferKind::AdminExport,
-            Credential::Token { .. } => TransferKind::TokenStream,
+            Credential::Token { .. } => TransferKind::TokenStream(&database),
         };
         let guard = self.start_job(executor, credential, kind).await?;
-        let state = time.map(EarlierState::Time);
-        match format {
+        let (job, state) = (guard.job.clone(), time.map(EarlierState::Time));
+        // No restriction stops the admin's backup.
+        if let TransferKind::TokenStream(_) = kind {
+            job.supervise_export(database.clone());
+        }
+        let result = match format {
             ExportFormat::Sqlite => export_file(guard, database, state).await,
             ExportFormat::Sql => export_dump(guard, database, state).await,
-        }
+        };
+        result.map_err(|error| job.explain_error(error))
     }
 }
 

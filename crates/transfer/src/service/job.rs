@@ -10,7 +10,7 @@ use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, ErrorCode, NodeError, Operation, Reply, Request};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::MemoryBudget;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use super::admission::TransferKind;
 use super::{RequestExecutor, TransferConfig, Transfers};
@@ -18,6 +18,7 @@ use crate::{Supervisor, TransferError};
 
 const MAX_ATTEMPT_COUNT: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const ACCESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const DISK_CHECK_INTERVAL_MS: u64 = 20;
 
 pub(super) struct Job {
@@ -30,6 +31,8 @@ pub(super) struct Job {
     credential: Credential,
     start_time: Duration,
     heap_budget: Arc<MemoryBudget>,
+    /// The error with which the owner has stopped the transfer.
+    refusal: watch::Sender<Option<NodeError>>,
     /// Held until the last task and thread of the transfer has ended.
     _permits: Vec<OwnedSemaphorePermit>,
 }
@@ -53,7 +56,7 @@ impl Transfers {
         &self,
         executor: Arc<dyn RequestExecutor>,
         credential: Credential,
-        kind: TransferKind,
+        kind: TransferKind<'_>,
     ) -> Result<JobGuard, TransferError> {
         let permits = self.admission.acquire_permits(&self.runtime, kind).await?;
         let job = Arc::new(Job {
@@ -64,6 +67,7 @@ impl Transfers {
             credential,
             start_time: self.runtime.get_monotonic_time(),
             heap_budget: self.heap_budget.clone(),
+            refusal: watch::Sender::default(),
             _permits: permits,
         });
         Ok(JobGuard { cancellation: CancellationGuard(job.runtime.clone()), job })
@@ -143,7 +147,43 @@ impl Job {
         attempt().await
     }
 
+    /// Stops the export of `database` once its owner refuses it. A dump computes on a local copy, and a slow client reads
+    /// from buffers, so neither sends a request that the owner could refuse.
+    pub fn supervise_export(self: &Arc<Self>, database: DatabaseName) {
+        use ErrorCode::{AuthInvalid, Blocked, DatabaseNotFound, TransferCancelled, Unauthorized};
+        // It must not keep the permits of a job that has ended.
+        let (job, runtime, start_time) =
+            (Arc::downgrade(self), self.runtime.clone(), self.start_time);
+        self.runtime.spawn(Pool::Background, async move {
+            loop {
+                runtime.sleep(ACCESS_CHECK_INTERVAL).await;
+                let operation =
+                    Operation::CheckExport { elapsed_time: runtime.get_elapsed_time(start_time) };
+                let send_request =
+                    |job: Arc<Self>| job.send_request(&database, operation, Bytes::new());
+                let Some(request) = job.upgrade().map(send_request) else { return };
+                if let Err(error) = request.await
+                    && matches!(
+                        error.code,
+                        AuthInvalid | Blocked | DatabaseNotFound | TransferCancelled | Unauthorized
+                    )
+                {
+                    job.upgrade().inspect(|job| drop(job.refusal.send_replace(Some(error))));
+                    return;
+                }
+            }
+        });
+    }
+
+    /// Returns the owner's refusal in place of the `error` that it has caused.
+    pub fn explain_error(&self, error: NodeError) -> NodeError {
+        self.refusal.borrow().clone().unwrap_or(error)
+    }
+
     fn check_deadline(&self) -> Result<(), TransferError> {
+        if self.refusal.borrow().is_some() {
+            return Err(TransferError::Cancelled);
+        }
         if self.runtime.get_elapsed_time(self.start_time) > self.config.timeout {
             return Err(TransferError::Timeout(self.config.timeout));
         }
@@ -157,7 +197,12 @@ impl Job {
     ) -> Result<T, TransferError> {
         self.check_deadline()?;
         let timeout = self.config.idle_timeout;
-        self.runtime.run_with_timeout(timeout, future).await.ok_or(TransferError::Idle(timeout))
+        let mut refusal = self.refusal.subscribe();
+        tokio::select! {
+            biased;
+            output = self.runtime.run_with_timeout(timeout, future) => output.ok_or(TransferError::Idle(timeout)),
+            _ = refusal.wait_for(Option::is_some) => Err(TransferError::Cancelled),
+        }
     }
 
     /// Is `wait_for_client` for a blocking job.

@@ -116,6 +116,7 @@ impl MemoryOwner {
                     .insert(name.clone(), Vec::from_iter(regions.into_values()).concat().into());
                 state.describe_database(name)?
             }
+            Operation::CheckExport { .. } => Reply::Done,
             Operation::EndTransfer { transfer } => {
                 state.transfers.remove(&transfer);
                 Reply::Done
