@@ -158,22 +158,47 @@ async fn revoke_tokens(client: &Client) {
         .unwrap();
 }
 
-/// Returns the status of a token that was issued just before `invalidate`, by an issuer whose clock is ahead.
+struct Issuer {
+    key_pair: KeyPair,
+    key_file: tempfile::NamedTempFile,
+}
+
+impl Issuer {
+    fn generate() -> Self {
+        let key_pair = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+        let key_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&key_file, key_pair.public_key_pem()).unwrap();
+        Self { key_pair, key_file }
+    }
+
+    fn configure_cluster(&self) -> flotilla_testkit::ClusterConfig {
+        configure_cluster(1)
+            .with_node_flag("--jwt-key-file", self.key_file.path().to_str().unwrap())
+    }
+
+    /// Returns the status of a token that was issued just before `invalidate`, with a clock that is ahead.
+    async fn get_status_after(
+        &self,
+        client: &Client,
+        invalidate: impl AsyncFnOnce(&Client),
+        clock_offset: Duration,
+    ) -> u16 {
+        let issue_time = SystemTime::now() + clock_offset;
+        let claims = json!({"iat": issue_time.duration_since(UNIX_EPOCH).unwrap().as_secs_f64(), "id": "app", "a": "rw"});
+        let key = EncodingKey::from_ed_der(self.key_pair.serialized_der());
+        let token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key).unwrap();
+        invalidate(client).await;
+        let acceptance_time = issue_time - Duration::from_secs(4);
+        tokio::time::sleep(acceptance_time.duration_since(SystemTime::now()).unwrap_or_default())
+            .await;
+        send_write(client, Some(&token), "POST", "/v2/pipeline").await.status
+    }
+}
+
 async fn get_status_after(invalidate: impl AsyncFnOnce(&Client), clock_offset: Duration) -> u16 {
-    let key_pair = KeyPair::generate_for(&PKCS_ED25519).unwrap();
-    let key_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&key_file, key_pair.public_key_pem()).unwrap();
-    let config =
-        configure_cluster(1).with_node_flag("--jwt-key-file", key_file.path().to_str().unwrap());
-    let (_cluster, client) = start_cluster(config).await;
-    let issue_time = SystemTime::now() + clock_offset;
-    let claims = json!({"iat": issue_time.duration_since(UNIX_EPOCH).unwrap().as_secs_f64(), "id": "app", "a": "rw"});
-    let key = EncodingKey::from_ed_der(key_pair.serialized_der());
-    let token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key).unwrap();
-    invalidate(&client).await;
-    let acceptance_time = issue_time - Duration::from_secs(4);
-    tokio::time::sleep(acceptance_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
-    send_write(&client, Some(&token), "POST", "/v2/pipeline").await.status
+    let issuer = Issuer::generate();
+    let (_cluster, client) = start_cluster(issuer.configure_cluster()).await;
+    issuer.get_status_after(&client, invalidate, clock_offset).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -189,6 +214,21 @@ async fn recreate_database(client: &Client) {
 #[tokio::test(flavor = "multi_thread")]
 async fn deletion_covers_an_issuer_whose_clock_is_ahead_within_the_limit() {
     assert_eq!(get_status_after(recreate_database, Duration::from_secs(5)).await, 401);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undelete_covers_the_token_of_a_later_namesake_from_an_issuer_whose_clock_is_ahead() {
+    let issuer = Issuer::generate();
+    let (_cluster, client) = start_cluster(issuer.configure_cluster()).await;
+    let id = client.describe_database("app").await.unwrap()["id"].clone();
+    recreate_database(&client).await;
+    let undelete = async |client: &Client| {
+        client.delete_database("app").await.unwrap();
+        let body = json!({"id": id});
+        let response = client.post_json("/v1/namespaces/app/undelete", &body).await;
+        response.unwrap().require_success().unwrap();
+    };
+    assert_eq!(issuer.get_status_after(&client, undelete, Duration::from_secs(5)).await, 401);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -243,6 +243,14 @@ impl Execution {
             let message = "the database was undeleted and deleted again during this request";
             return Err(NodeError::new(ErrorCode::TransferLost, message).into());
         }
+        if deleted.is_name_reused {
+            // As for a creation: the revocation must follow the `iat` of the other database's tokens.
+            let (runtime, name) = (&self.executor.runtime, &self.request.database);
+            let (claim_time, now) = (self.shard.claim_time, runtime.get_monotonic_time());
+            let delay =
+                self.executor.recent_deletions.lock().get_creation_delay(name, claim_time, now);
+            self.wait_unless_abandoned(runtime.sleep(delay)).await?;
+        }
         // Its size limit may have been lowered below its size.
         let max_size_bytes = u64::MAX;
         let (page_size, pinned_layers) =

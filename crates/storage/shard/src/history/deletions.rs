@@ -18,7 +18,7 @@ const MAX_CONCURRENT_STEPS: usize = 8;
 pub struct DeletedDatabase {
     pub event: DeletionEvent,
     /// Whether another database has had its name since.
-    is_name_reused: bool,
+    pub is_name_reused: bool,
     /// The shard's last record when this was read.
     read_sequence: Sequence,
 }
