@@ -191,7 +191,8 @@ paths:
       security: [{ adminToken: [] }, { databaseToken: [] }]
       parameters:
         - { name: format, in: query, schema: { enum: [sqlite, sql], default: sqlite } }
-        - name: timestamp
+        - &exportTime
+          name: timestamp
           in: query
           description: Export the state at this time. It needs the admin token.
           schema: &timestamp { type: string, format: date-time }
@@ -205,6 +206,9 @@ paths:
       tags: [Hrana]
       summary: Download the database as SQL, as from sqld
       security: [{ adminToken: [] }, { databaseToken: [] }]
+      parameters:
+        - *exportTime
+        - { name: preserve_row_ids, in: query, description: A dump always preserves them., schema: { type: boolean } }
       responses:
         "200":
           description: The dump. A later failure closes the connection before the body's end.

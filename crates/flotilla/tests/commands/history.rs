@@ -226,6 +226,26 @@ async fn time_outside_the_history_is_refused_with_its_range() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn dump_route_returns_the_state_at_its_timestamp() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    create_items(&harness, "shop", 5).await;
+    let time = get_timestamp();
+    client.execute_sql("shop", &["DELETE FROM items"]).await.unwrap();
+    let request_dump = async |client: &Client, query: &str| {
+        client.send_request("GET", &format!("/db/shop/dump?{query}"), &[], "").await.unwrap()
+    };
+    let (query, connection) =
+        (format!("timestamp={time}"), rusqlite::Connection::open_in_memory().unwrap());
+    let dump = request_dump(&client, &query).await.require_success().unwrap().get_text();
+    connection.execute_batch(&dump).unwrap();
+    assert_eq!(connection.query_row(COUNT_ITEMS, [], |row| row.get(0)), Ok(5));
+    let token_client = create_token_client(&client, "shop").await;
+    check_refusal(&request_dump(&token_client, &query).await, 403, "FORBIDDEN");
+    check_refusal(&request_dump(&client, &format!("time={time}")).await, 400, "BAD_REQUEST");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn undelete_brings_back_content_settings_tokens_and_history() {
     let harness = Harness::start(2).await;
     let client = harness.cluster.get_client(1);

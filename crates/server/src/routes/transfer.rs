@@ -40,6 +40,15 @@ struct ExportOptions {
     timestamp: Option<Timestamp>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DumpQuery {
+    timestamp: Option<Timestamp>,
+    /// sqld's option. A dump always preserves the rowids.
+    #[serde(rename = "preserve_row_ids")]
+    _preserve_row_ids: Option<bool>,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct ImportQuery {
@@ -93,16 +102,12 @@ async fn dump_database(
     State(state): State<Arc<ServerState>>,
     uri: Uri,
     headers: HeaderMap,
+    query: Result<QueryOptions<DumpQuery>, ApiError>,
 ) -> Result<Response, ApiError> {
     let database = select_database(&uri, &headers, state.config.domain.as_deref())?;
     let credential = state.authenticate(get_bearer_token(&headers), &database)?;
-    send_export(
-        &state,
-        credential,
-        database,
-        ExportOptions { format: ExportFormat::Sql, timestamp: None },
-    )
-    .await
+    let options = ExportOptions { format: ExportFormat::Sql, timestamp: query?.0.timestamp };
+    send_export(&state, credential, database, options).await
 }
 
 async fn send_export(
