@@ -104,6 +104,10 @@ define_mutation_tests! {
         SweepRetainedPacks in RestoresUnderFaults violates P1Durability,
     expiring_shared_packs_is_caught:
         ExpireSharedPacks in RestoresUnderFaults violates P1Durability,
+    ending_a_replay_at_the_time_of_its_step_is_caught:
+        EndReplayAtStepTime in RestoresDuringLargeSnapshots violates P1Durability,
+    ignoring_reversed_times_is_caught:
+        IgnoreTimeReversals in RestoresAfterWrongClock violates P1Durability,
     archiving_a_base_without_its_packs_is_caught:
         ArchiveBaseWithoutPacks in ArchiveUnderFaults violates P1Durability,
     expiring_archived_packs_early_is_caught:

@@ -80,6 +80,10 @@ pub enum Mutation {
     SweepRetainedPacks,
     /// The expiry of a step also deletes the packs that the next step needs.
     ExpireSharedPacks,
+    /// The replay of an earlier state ends with the first step whose end time is later.
+    EndReplayAtStepTime,
+    /// An earlier state is returned although the times of its database's commits run backwards across its time.
+    IgnoreTimeReversals,
     /// An archived base names packs that were not copied.
     ArchiveBaseWithoutPacks,
     /// The archive deletes a pack once its last base does without it.

@@ -76,12 +76,27 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
 
 /// Returns `prefix`, which the checksum does not cover, followed by the envelope of `value`.
 pub(crate) fn encode_envelope_after<T: StoredFormat>(prefix: &[u8], value: &T) -> Bytes {
-    encode_payload_after::<T>(prefix, value)
+    encode_payload_after(prefix, value, [])
 }
 
 /// Returns the envelope of `value` with one tagged field.
 pub fn encode_with_field<T: StoredFormat>(value: &T, tag: u32, field: &impl Serialize) -> Bytes {
-    encode_payload_after::<T>(&[], &(value, tag, serialize_after(&[], field)))
+    encode_payload_after(&[], value, [Some((tag, serialize_after(&[], field)))])
+}
+
+/// Returns the tagged field for `encode_payload_after`, or `None` if `content` is the default.
+pub(crate) fn encode_optional_field<F: Default + PartialEq + Serialize>(
+    tag: u32,
+    content: &F,
+) -> Option<(u32, Vec<u8>)> {
+    (*content != F::default()).then(|| (tag, serialize_after(&[], content)))
+}
+
+/// Reverses `encode_optional_field`, for a result of `decode_payload_with_fields`.
+pub(crate) fn decode_optional_field<F: Default + DeserializeOwned>(
+    content: Option<&[u8]>,
+) -> Result<F, FormatError> {
+    Ok(content.map(decode_extensible).transpose()?.unwrap_or_default())
 }
 
 /// Decodes an envelope, and its optional field `tag` if it has that.
@@ -119,12 +134,14 @@ pub(crate) fn decode_payload_with_fields<T: DeserializeOwned, const COUNT: usize
     Ok((value, contents))
 }
 
-pub(crate) fn encode_payload_after<T: StoredFormat>(
+pub(crate) fn encode_payload_after<T: StoredFormat, const COUNT: usize>(
     prefix: &[u8],
-    payload: &impl Serialize,
+    value: &T,
+    fields: [Option<(u32, Vec<u8>)>; COUNT],
 ) -> Bytes {
     let header = [prefix, &MAGIC, &T::KIND, &T::VERSION.to_le_bytes()].concat();
-    let mut bytes = serialize_after(&header, payload);
+    let mut bytes = serialize_after(&header, value);
+    fields.iter().flatten().for_each(|field| bytes.extend(serialize_after(&[], field)));
     bytes.extend_from_slice(&hash_bytes(&bytes[prefix.len()..]).to_le_bytes());
     bytes.into()
 }

@@ -3,17 +3,19 @@
 //! An object that is replaced by compare-and-swap has a `version` and a `writer`, because equal bytes
 //! may have equal ETags, and a writer must recognize its own write after a rejected retry.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{
-    decode_payload_with_fields, encode_envelope_after, encode_payload_after, serialize_after,
+    decode_optional_field, decode_payload_with_fields, encode_optional_field, encode_payload_after,
 };
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     BatchPart, Catalog, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef,
     LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, ShardHistory, Slot,
-    StoredFormat, Usage, UsageTotals, decode_extensible, encode_with_field, v1, v2,
+    StoredFormat, Usage, UsageTotals, decode_extensible, v1, v2,
 };
 
 /// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.
@@ -210,11 +212,28 @@ pub struct Manifest {
     /// In the field `HISTORY_TAG`, unless it is the default.
     #[serde(skip)]
     pub history: ShardHistory,
+    /// In a tagged field, like the next.
+    #[serde(skip)]
+    pub token_revocation: TokenRevocation,
+    /// The packs that may have pages of a deleted database, each with the Unix time of the first such deletion.
+    #[serde(skip)]
+    pub packs_to_purge: BTreeMap<PackId, u64>,
+}
+
+/// A repair's revocation of the tokens of all databases of a shard, deleted ones included. It stands for the
+/// revocations that may be among the records which the repair has given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRevocation {
+    /// It follows this record, or is 0 if there is none.
+    pub sequence: Sequence,
+    pub unix_time_ms: u64,
 }
 
 /// Even, since a reader that skipped the field would delete the packs of the history.
 const HISTORY_TAG: u32 = 2;
 const TIME_REVERSALS_TAG: u32 = 3;
+const PACKS_TO_PURGE_TAG: u32 = 5;
+const TOKEN_REVOCATION_TAG: u32 = 6;
 
 impl Manifest {
     /// Returns the last record before those of `owner`.
@@ -260,24 +279,26 @@ impl StoredFormat for Manifest {
     }
 
     fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
-        let (manifest, [history, reversals]) =
-            decode_payload_with_fields(payload, [HISTORY_TAG, TIME_REVERSALS_TAG])?;
-        let history = history.map(decode_extensible).transpose()?.unwrap_or_default();
-        let time_reversals = reversals.map(decode_extensible).transpose()?.unwrap_or_default();
-        Ok(Self { history: ShardHistory { time_reversals, ..history }, ..manifest })
+        let tags = [HISTORY_TAG, TIME_REVERSALS_TAG, TOKEN_REVOCATION_TAG, PACKS_TO_PURGE_TAG];
+        let (manifest, [history, reversals, revocation, packs]) =
+            decode_payload_with_fields(payload, tags)?;
+        let time_reversals = decode_optional_field(reversals)?;
+        Ok(Self {
+            history: ShardHistory { time_reversals, ..decode_optional_field(history)? },
+            token_revocation: decode_optional_field(revocation)?,
+            packs_to_purge: decode_optional_field(packs)?,
+            ..manifest
+        })
     }
 
     fn encode(&self) -> Bytes {
-        let (history, reversals) = (&self.history, &self.history.time_reversals);
-        if *history == ShardHistory::default() {
-            encode_envelope_after(&[], self)
-        } else if reversals.is_empty() {
-            encode_with_field(self, HISTORY_TAG, history)
-        } else {
-            let history_field = (HISTORY_TAG, serialize_after(&[], history));
-            let reversals_field = (TIME_REVERSALS_TAG, serialize_after(&[], reversals));
-            encode_payload_after::<Self>(&[], &(self, history_field, reversals_field))
-        }
+        let fields = [
+            encode_optional_field(HISTORY_TAG, &self.history),
+            encode_optional_field(TIME_REVERSALS_TAG, &self.history.time_reversals),
+            encode_optional_field(TOKEN_REVOCATION_TAG, &self.token_revocation),
+            encode_optional_field(PACKS_TO_PURGE_TAG, &self.packs_to_purge),
+        ];
+        encode_payload_after(&[], self, fields)
     }
 }
 

@@ -562,6 +562,11 @@ fn create_history() -> (Manifest, HistoryStep) {
     (manifest, step)
 }
 
+fn create_manifest_with_purge_and_revocation() -> Manifest {
+    let token_revocation = TokenRevocation { sequence: Sequence(12), unix_time_ms: 60 };
+    Manifest { token_revocation, packs_to_purge: [(PACK, 70)].into(), ..create_manifest() }
+}
+
 fn create_manifest_with_time_reversal() -> Manifest {
     let mut manifest = create_history().0;
     manifest.history.time_reversals.add_record(Sequence(8), 35, 45);
@@ -574,6 +579,7 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     let (manifest, step) = create_history();
     check_golden_file("manifest-with-history", 4, manifest);
     check_golden_file("manifest-with-time-reversal", 5, create_manifest_with_time_reversal());
+    check_golden_file("manifest-with-purge", 5, create_manifest_with_purge_and_revocation());
     check_golden_file("history-step", 4, step);
     let mut history = LogHistory::default();
     history.0.push_reference(50, 0xbeef);
@@ -628,6 +634,7 @@ proptest! {
         let (manifest, step) = create_history();
         prop_assert!(check_object(manifest, offset, byte) && check_object(step, offset, byte));
         prop_assert!(check_object(create_manifest_with_time_reversal(), offset, byte));
+        prop_assert!(check_object(create_manifest_with_purge_and_revocation(), offset, byte));
         prop_assert!(check_object(create_usage_report(), offset, byte));
     }
 }

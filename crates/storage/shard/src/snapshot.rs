@@ -191,6 +191,7 @@ impl Shard {
         let last_commit_ms =
             cut.databases.iter().map(|database| database.metadata.last_commit_at_ms).max();
         let deletions = std::mem::take(&mut cut.deletions);
+        let has_deletion = deletions.iter().any(|event| !event.is_reversal);
         let step = self.write_history_step(
             &mut writer,
             &stored.manifest,
@@ -208,7 +209,7 @@ impl Shard {
             Manifest { history, ..describe_cut(&cut, &layers, &stored.manifest.catalog) };
         self.describe_receipts(&cut.receipts, &mut manifest);
         let apply_cut = move |shard: &Self| (shard.apply_snapshot(&cut, layers), cut);
-        self.store_manifest(stored, manifest, apply_cut).await;
+        self.store_manifest(stored, manifest, has_deletion, apply_cut).await;
         stored.snapshots_until_sweep = stored.snapshots_until_sweep.saturating_sub(1);
         metrics::counter!("flotilla_snapshots_total").increment(1);
     }
@@ -216,7 +217,7 @@ impl Shard {
     /// Stores the last manifest again if a compaction has results for it.
     async fn publish_results(self: &Arc<Self>, stored: &mut StoredSnapshot) {
         if self.compaction.get_results().is_some() && self.is_serving() {
-            self.store_manifest(stored, Manifest::clone(&stored.manifest), |_| ()).await;
+            self.store_manifest(stored, Manifest::clone(&stored.manifest), false, |_| ()).await;
         }
     }
 
@@ -226,6 +227,7 @@ impl Shard {
         self: &Arc<Self>,
         stored: &mut StoredSnapshot,
         mut manifest: Manifest,
+        has_deletion: bool,
         apply_cut: impl FnOnce(&Self) -> T + Send + 'static,
     ) {
         let results = self.compaction.get_results().unwrap_or_default();
@@ -238,11 +240,14 @@ impl Shard {
         let (mut manifest, results) = self.run_in_foreground(supersede_entries).await;
         results.apply_to_manifest(&mut manifest);
         manifest.pack_sizes = list_pack_sizes(&self.packs, &manifest);
+        manifest.packs_to_purge.clone_from(&stored.manifest.packs_to_purge);
+        self.update_packs_to_purge(&mut manifest, has_deletion, !results.is_empty());
         self.advance_history(&stored.manifest, &mut manifest.history);
         (manifest.version, manifest.epoch) = (stored.manifest.version + 1, self.epoch);
         manifest.owner = Some(self.context.incarnation);
         manifest.writer = manifest.owner;
         manifest.rollback_time_ms = stored.manifest.rollback_time_ms;
+        manifest.token_revocation = stored.manifest.token_revocation;
         let (store, key) = (&self.context.store, format_manifest_key(self.id));
         if is_mutated(Mutation::IgnoreManifestEpoch) {
             stored.condition = create_condition(store.get(&key, None).await.as_ref());

@@ -59,6 +59,12 @@ pub enum Scenario {
     RestoresUnderFaults,
     /// The same with log buckets, and with faults of zones.
     RestoresUnderZoneFaults,
+    /// Earlier states, while snapshots wait for seconds between their cuts and their steps.
+    RestoresDuringLargeSnapshots,
+    /// Earlier states after an owner's clock was ten minutes ahead.
+    RestoresAfterWrongClock,
+    /// The pages of a deleted database leave the packs that it has shared with another.
+    DeletedPagesInIdleShard,
     /// A history of one minute levels off, and frees the space of deleted databases.
     HistoryExpiry,
     /// Takeovers and restores after 1,500 snapshots.
@@ -534,6 +540,15 @@ impl Scenario {
             Self::RandomZoneFaults => random_faults::run_random_faults(true).await,
             Self::RestoresUnderFaults => history::run_restores_under_faults(false).await,
             Self::RestoresUnderZoneFaults => history::run_restores_under_faults(true).await,
+            Self::RestoresDuringLargeSnapshots => {
+                history::step_times::run_restores_during_large_snapshots().await
+            }
+            Self::RestoresAfterWrongClock => {
+                history::step_times::run_restores_after_wrong_clock().await
+            }
+            Self::DeletedPagesInIdleShard => {
+                history::deleted_pages::run_deleted_pages_in_idle_shard().await
+            }
             Self::HistoryExpiry => history::run_history_expiry().await,
             Self::LongHistory => history::run_long_history().await,
             Self::ArchiveUnderFaults => history::archive::run_archive_under_faults().await,

@@ -20,6 +20,22 @@ fn earlier_states_equal_the_recorded_ones_under_random_faults() {
 }
 
 #[test]
+fn earlier_states_are_exact_while_large_snapshots_upload() {
+    assert_seeds_pass(Scenario::RestoresDuringLargeSnapshots, 6);
+}
+
+#[test]
+fn earlier_states_are_exact_or_refused_after_a_clock_was_ahead() {
+    let summary = assert_seeds_pass(Scenario::RestoresAfterWrongClock, 12);
+    assert!(summary.coverage.get_count("history.ambiguous") > 0);
+}
+
+#[test]
+fn pages_of_a_deleted_database_leave_an_idle_shard() {
+    assert_seeds_pass(Scenario::DeletedPagesInIdleShard, 8);
+}
+
+#[test]
 fn history_levels_off_and_frees_the_space_of_deleted_databases() {
     assert_seeds_pass(Scenario::HistoryExpiry, 4);
 }

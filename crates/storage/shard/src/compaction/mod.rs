@@ -5,6 +5,7 @@
 
 mod compactor;
 mod plan;
+mod purge;
 mod results;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,6 +48,8 @@ struct CompactionState {
     /// What remains of the bytes that required merges would have freed at the claim. No write waits for those.
     inherited_excess: Option<BTreeMap<DatabaseId, u64>>,
     lagging_databases: BTreeSet<DatabaseId>,
+    /// Whether the next results may have merged layers of a database that has been deleted since.
+    may_have_deleted_layers: bool,
 }
 
 #[derive(Default)]
@@ -116,7 +119,15 @@ impl Shard {
         let databases = self.run_in_foreground(Self::list_stored_databases).await;
         let failed_regions = self.compaction.state.lock().failed_regions.clone();
         let (manifest, allowances) = (self.get_manifest(), self.context.compactor.get_allowances());
-        let mut plan = Plan::new(&manifest, sparse_packs, &databases, allowances, &failed_regions);
+        let purged_packs = self.list_packs_due_for_purge(&manifest);
+        let mut plan = Plan::new(
+            &manifest,
+            sparse_packs,
+            purged_packs,
+            &databases,
+            allowances,
+            &failed_regions,
+        );
         let changes = self.plan_catalog_changes(&manifest, &databases, receipt_ids);
         let block_count = changes.len().min(manifest.catalog.blocks.len() + 1);
         plan.statistics.required_bytes +=

@@ -56,10 +56,12 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    /// Skips the regions in `failed_regions`. It chooses other packs only once `sparse_packs` are empty.
+    /// Skips the regions in `failed_regions`. It chooses other packs only once `sparse_packs` are empty, and then
+    /// also `purged_packs`.
     pub fn new(
         manifest: &Manifest,
         sparse_packs: &BTreeSet<PackId>,
+        purged_packs: BTreeSet<PackId>,
         databases: &[StoredDatabase],
         allowances: Allowances,
         failed_regions: &BTreeSet<(DatabaseId, u32)>,
@@ -78,7 +80,7 @@ impl Plan {
         plan.merges.sort_by_key(|planned| {
             planned.merge.output_bytes / (planned.merge.layers.len() as u64 - 1).max(1)
         });
-        plan.choose_packs(manifest, sparse_packs);
+        plan.choose_packs(manifest, sparse_packs, purged_packs);
         plan.add_relocations(databases, failed_regions);
         plan
     }
@@ -101,30 +103,24 @@ impl Plan {
     }
 
     /// Chooses the packs that the planned merges leave sparsest.
-    fn choose_packs(&mut self, manifest: &Manifest, previous_packs: &BTreeSet<PackId>) {
-        let layers = manifest.databases.iter().flat_map(|entry| &entry.layers);
-        let extents = (layers.map(|layer| (layer.pack, layer.length.into())))
-            .chain(manifest.catalog.blocks.iter().map(|block| (block.pack, block.length.into())))
-            .chain(manifest.catalog.live_bytes.iter().map(|(id, bytes)| (*id, *bytes)));
-        let mut packs = BTreeMap::<PackId, PackUsage>::new();
-        for (id, bytes) in extents {
-            // A corrupt manifest can have any number.
-            let bytes = u64::min(bytes, u32::MAX.into());
-            packs.entry(id).or_default().live_bytes += bytes;
-            self.live_bytes += bytes;
-        }
-        for &(id, size) in &manifest.pack_sizes {
-            packs.entry(id).and_modify(|usage| usage.size = size.into());
-        }
+    fn choose_packs(
+        &mut self,
+        manifest: &Manifest,
+        previous_packs: &BTreeSet<PackId>,
+        mut purged_packs: BTreeSet<PackId>,
+    ) {
+        let mut packs = measure_packs(manifest);
+        self.live_bytes = packs.values().map(|usage| usage.live_bytes).sum();
         for layer in self.merges.iter().flat_map(|planned| &planned.merge.layers) {
             packs.entry(layer.reference.pack).and_modify(|usage| {
                 usage.live_bytes = usage.live_bytes.saturating_sub(layer.reference.length.into());
             });
         }
         packs.retain(|_, usage| usage.live_bytes > 0);
+        purged_packs.retain(|id| packs.contains_key(id));
         self.sparse_packs = match previous_packs.iter().any(|id| packs.contains_key(id)) {
             true => previous_packs.clone(),
-            false => choose_sparse_packs(packs, self.live_bytes),
+            false => &choose_sparse_packs(packs, self.live_bytes) | &purged_packs,
         };
     }
 
@@ -164,14 +160,32 @@ fn plan_region(
         .or_else(|| (*idle_periods >= IDLE_PERIODS).then(|| plan_optional(Reason::Idle))?)
 }
 
+/// Returns the packs with layers or catalog blocks of `manifest`.
+pub(super) fn measure_packs(manifest: &Manifest) -> BTreeMap<PackId, PackUsage> {
+    let layers = manifest.databases.iter().flat_map(|entry| &entry.layers);
+    let extents = (layers.map(|layer| (layer.pack, layer.length.into())))
+        .chain(manifest.catalog.blocks.iter().map(|block| (block.pack, block.length.into())))
+        .chain(manifest.catalog.live_bytes.iter().map(|(id, bytes)| (*id, *bytes)));
+    let mut packs = BTreeMap::<PackId, PackUsage>::new();
+    for (id, bytes) in extents {
+        // A corrupt manifest can have any number.
+        let bytes = u64::min(bytes, u32::MAX.into());
+        packs.entry(id).or_default().live_bytes += bytes;
+    }
+    for &(id, size) in &manifest.pack_sizes {
+        packs.entry(id).and_modify(|usage| usage.size = size.into());
+    }
+    packs
+}
+
 #[derive(Clone, Copy, Default)]
-struct PackUsage {
+pub(super) struct PackUsage {
     size: u64,
-    live_bytes: u64,
+    pub live_bytes: u64,
 }
 
 impl PackUsage {
-    fn get_garbage_bytes(&self) -> u64 {
+    pub fn get_garbage_bytes(&self) -> u64 {
         self.size.saturating_sub(self.live_bytes)
     }
 }

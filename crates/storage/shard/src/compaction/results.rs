@@ -18,7 +18,7 @@ pub(crate) struct CompactionResults {
 }
 
 impl CompactionResults {
-    pub(super) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.replacements.is_empty() && self.catalog.is_none()
     }
 

@@ -14,6 +14,7 @@ use flotilla_format::{
 };
 use flotilla_log::{LogReaders, read_log_tail, read_retained_entries};
 use flotilla_pages::{PackReference, PackSet, Version};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 
 use super::HistoryError;
 use super::chain::StepChain;
@@ -161,7 +162,7 @@ impl Rebuild<'_> {
         }
         let (mut end_number, mut end_error, mut distance) = (self.chain.last_number + 1, None, 1);
         let mut base_versions = Vec::from_iter(self.get_version(&replay));
-        while replay.step_number + 1 < end_number {
+        while replay.step_number + 1 < end_number && !is_mutated(Mutation::EndReplayAtStepTime) {
             let number = replay.step_number + distance.min((end_number - replay.step_number) / 2);
             match self.load_base(|step| number <= step.number).await {
                 Ok(base) if !is_later(&base) => {
@@ -200,7 +201,9 @@ impl Rebuild<'_> {
         reversals: &TimeReversals,
     ) -> Result<(), HistoryError> {
         // The millisecond before a restore names the state that it has replaced, whatever the clocks show.
-        if matches!(end.change, Change::Replace { .. }) && end.unix_time_ms == time_ms + 1 {
+        if matches!(end.change, Change::Replace { .. }) && end.unix_time_ms == time_ms + 1
+            || is_mutated(Mutation::IgnoreTimeReversals)
+        {
             return Ok(());
         }
         let find_earlier_time = |sequence, record: Record| {

@@ -3,6 +3,8 @@
 pub mod archive;
 pub mod archive_rules;
 mod client;
+pub mod deleted_pages;
+pub mod step_times;
 mod timeline;
 mod workload_states;
 
