@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::archive::ARCHIVE_PREFIX;
 use flotilla_store::{
     LogBucketSettings, S3Credentials, S3Settings, StoreBackends, StoreUrl, create_s3_backends,
@@ -52,26 +52,18 @@ impl StoreArguments {
         let backends = create_s3_backends(&self.store, &settings)?;
         let urls = self.log_store.iter().map(|text| text.parse().context("cannot use --log-store"));
         let urls: Vec<StoreUrl> = urls.collect::<Result<_>>()?;
-        let mut names = vec![self.store.parse::<StoreUrl>()?.get_name()];
-        for (index, url) in urls.iter().enumerate() {
-            let name = url.get_name();
+        let main_name = self.store.parse::<StoreUrl>()?.get_name();
+        let mut names = vec![main_name.clone()];
+        for name in urls.iter().map(StoreUrl::get_name) {
             ensure!(
                 !names.contains(&name),
                 "{name} is named twice by --store and --log-store; another endpoint does not make it another store"
             );
             names.push(name);
-            if let Some(zone) = &url.zone {
-                let is_unique = urls[..index].iter().all(|other| other.zone != url.zone);
-                ensure!(
-                    is_unique,
-                    "two --log-store are in zone {zone}, whose loss would lose commits"
-                );
-            }
         }
-        let connector = Arc::new(settings);
         Ok((
             backends,
-            LogBucketSettings { connector, urls, zone: None, abandoned_names: Vec::new() },
+            LogBucketSettings { connector: Arc::new(settings), main_name, urls, zone: None },
         ))
     }
 
@@ -83,6 +75,26 @@ impl StoreArguments {
     pub fn describe_store(&self) -> String {
         describe_store(&self.store)
     }
+}
+
+/// Fails unless `urls` can be the log stores of a node.
+pub fn check_log_stores(urls: &[StoreUrl]) -> Result<()> {
+    let count = urls.len();
+    ensure!(matches!(count, 0 | 1 | 3), "--log-store is given {count} times, expected 1 or 3");
+    let list_failure_domains = |url: &StoreUrl| {
+        let zones = url.zone.as_deref().into_iter().chain(url.get_express_zone());
+        let endpoint = url.endpoint.clone().or_else(read_endpoint).unwrap_or_default();
+        let bucket = (format!("the bucket {} and so in one zone", url.bucket), endpoint);
+        zones.map(|zone| (format!("zone {zone}"), String::new())).chain([bucket]).collect()
+    };
+    let domains: Vec<Vec<_>> = urls.iter().map(list_failure_domains).collect();
+    for (index, own_domains) in domains.iter().enumerate() {
+        if let Some((name, _)) = domains[..index].iter().flatten().find(|d| own_domains.contains(d))
+        {
+            bail!("two --log-store are in {name}, whose loss would lose commits");
+        }
+    }
+    Ok(())
 }
 
 /// Returns the clients of the main bucket at `url`. Sends no request.
@@ -146,4 +158,29 @@ fn read_settings(
         .map_or(Ok(false), |value| value.parse())
         .context("AWS_VIRTUAL_HOSTED_STYLE_REQUEST must be true or false")?;
     Ok(S3Settings { endpoint, region, credentials, ca_bundle, uses_virtual_host })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_stores_must_not_share_a_zone() {
+        for (first, second, cause) in [
+            ("a?zone=z", "b?zone=z", Some("in zone z")),
+            ("a--euw1-az1--x-s3", "b--euw1-az1--x-s3", Some("in zone euw1-az1")),
+            ("a--euw1-az1--x-s3?zone=y", "b--euw1-az1--xa-s3?zone=z", Some("in zone euw1-az1")),
+            ("a--euw1-az1--x-s3", "b?zone=euw1-az1", Some("in zone euw1-az1")),
+            ("a/1?zone=y", "a/2?zone=z", Some("in the bucket a")),
+            ("a/1?endpoint=http://y", "a/2?endpoint=http://z", None),
+            ("a--euw1-az1--x-s3?zone=euw1-az1", "a--euw1-az2--x-s3?zone=eu-west-1a", None),
+        ] {
+            let urls = [first, "c", second].map(|text| format!("s3://{text}").parse().unwrap());
+            match (check_log_stores(&urls), cause) {
+                (Ok(()), None) => {}
+                (Err(error), Some(cause)) if error.to_string().contains(cause) => {}
+                (result, _) => panic!("{first} and {second}: {result:?}, expected {cause:?}"),
+            }
+        }
+    }
 }

@@ -3,13 +3,18 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use flotilla_format::keys::{CLUSTER_KEY, HEARTBEAT_PREFIX, NODE_PREFIX, format_manifest_key};
+use flotilla_format::keys::{
+    CLUSTER_KEY, GENERATION_KEY, HEARTBEAT_PREFIX, NODE_PREFIX, format_manifest_key,
+};
 use flotilla_format::{
     ClusterRecord, Epoch, Heartbeat, Manifest, ShardId, StoredFormat, get_format_version,
 };
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, Store, StoreBackends, check_store, decode_object};
 use futures::future::{join_all, try_join_all};
+
+use crate::generation::find_later_marker;
 
 const SHARD_COUNT_RANGE: RangeInclusive<u32> = 1..=1 << 20;
 const MANIFESTS_PER_STEP: usize = 128;
@@ -41,9 +46,32 @@ pub async fn open_cluster(
     let store = Store::new(runtime.clone(), backends);
     let opening = async move {
         check_store(&store).await.map_err(StartError)?;
+        if let Some(key) = find_newer_object(&store).await {
+            return Err(StartError(describe_newer_object(&key)));
+        }
         read_or_initialize(&store, shard_count).await
     };
     runtime.run_until_dropped(Pool::Background, opening).await
+}
+
+/// Returns an object that shows that an older copy has been written over the bucket.
+pub async fn find_newer_object(store: &Store) -> Option<String> {
+    if is_mutated(Mutation::IgnoreNewerObjects) {
+        return None;
+    }
+    // A copy from before the upgrade has no generation, and so leaves the latest one in place.
+    store.get(GENERATION_KEY, None).await?;
+    match has_incompatible_format(&store.get(CLUSTER_KEY, None).await?.bytes) {
+        true => Some(GENERATION_KEY.to_owned()),
+        false => find_later_marker(store).await,
+    }
+}
+
+pub fn describe_newer_object(key: &str) -> String {
+    format!(
+        "the object {key} is newer than the others, so an older copy has been written over this bucket, and lacks later \
+         commits and revocations. To continue from that copy, delete every object that is not in it"
+    )
 }
 
 /// `unlock_cluster` then raises the format version of the record, after which earlier releases refuse to start.

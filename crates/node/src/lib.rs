@@ -7,6 +7,7 @@ mod cluster_secret;
 mod config;
 mod errors;
 mod execution;
+mod generation;
 mod listing;
 mod log_buckets;
 mod maintenance;
@@ -24,12 +25,14 @@ mod warnings;
 
 pub use activity::ClusterActivity;
 pub use api::*;
-pub use bootstrap::{StartError, open_cluster};
+pub use bootstrap::{StartError, describe_newer_object, find_newer_object, open_cluster};
 pub use cluster_secret::{NodeKeys, unlock_cluster};
 pub use config::NodeConfig;
 pub use flotilla_engine::ErrorCode;
 pub use listing::{DatabasePage, ListQuery};
-pub use log_buckets::{abandon_log_buckets, open_log_buckets};
+pub use log_buckets::{
+    LogBucketOptions, abandon_log_buckets, check_log_bucket_binding, open_log_buckets,
+};
 pub use node::{Node, NodeServices};
 pub use pull::*;
 pub use recent_failures::DatabaseFailures;

@@ -14,6 +14,7 @@ use flotilla_store::{LogBuckets, Store, StoreBackends, TrafficClass};
 use parking_lot::Mutex;
 
 use crate::execution::Executor;
+use crate::generation::renew_generation;
 use crate::ownership::{Balancer, Ownership};
 use crate::routing::{Router, ShardClaims};
 use crate::warnings::WarningMonitor;
@@ -86,6 +87,7 @@ impl Node {
             max_idle_database_bytes: config.max_idle_database_bytes,
             admission_timeout: config.get_engine_config().queue_timeout,
         };
+        runtime.spawn(Pool::Background, renew_generation(store.clone(), log.clone()));
         let sealing_store = store.with_runtime(services.runtime).with_class(TrafficClass::Recovery);
         let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
         let cluster_services = ClusterServices {

@@ -6,7 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flotilla_format::IncarnationId;
-use flotilla_node::{Node, NodeConfig, NodeServices, StartError, open_cluster, open_log_buckets};
+use flotilla_node::{
+    LogBucketOptions, Node, NodeConfig, NodeServices, StartError, open_cluster, open_log_buckets,
+};
 use flotilla_runtime::Runtime;
 use tokio::sync::{RwLock, oneshot};
 
@@ -154,10 +156,15 @@ impl Machine {
     async fn supervise_node(self: Rc<Self>, process: Rc<NodeProcess>) {
         let store = self.store.connect(self.index, process.id);
         let open_store = async || {
-            let cluster = open_cluster(&process.runtime, &store, self.shard_count).await?;
             let settings = self.store.create_log_bucket_settings(self.index, process.id);
+            let options = LogBucketOptions {
+                allows_any_change: true,
+                allows_adoption: self.store.allows_adoption(self.index),
+                start_time: process.runtime.get_unix_time(),
+            };
+            let cluster = open_cluster(&process.runtime, &store, self.shard_count).await?;
             let Some(settings) = settings else { return Ok((cluster, None)) };
-            let log_buckets = open_log_buckets(&process.runtime, &store, settings, true).await?;
+            let log_buckets = open_log_buckets(&process.runtime, &store, settings, options).await?;
             Ok::<_, StartError>((cluster, Some(log_buckets)))
         };
         let (cluster, log_buckets) = loop {

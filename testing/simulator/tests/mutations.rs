@@ -74,6 +74,20 @@ define_mutation_tests! {
         SkipSealerIdentityCheck in BucketEmptiedDuringSeal violates P1Durability,
     overwriting_a_sealed_record_is_caught:
         OverwriteSealedRecord in SealersWithDifferentTails violates Integrity,
+    adding_an_abandoned_bucket_is_caught:
+        AddAbandonedBucket in ReturnOfAbandonedBucket violates Integrity,
+    abandoning_a_refusing_bucket_is_caught:
+        AbandonRefusingBucket in AbandonmentOfRefusingBucket violates P1Durability,
+    ignoring_the_name_of_the_main_bucket_is_caught:
+        IgnoreMainBucketName in CopyOfStoppedOriginal violates Integrity,
+    ignoring_a_later_generation_is_caught:
+        IgnoreLaterGeneration in OverwrittenMainBucket violates P1Durability,
+    skipping_the_observation_of_the_generation_is_caught:
+        SkipGenerationObservation in CopyBesideRunningOriginal violates Integrity,
+    deleting_in_read_only_buckets_is_caught:
+        DeleteInReadOnlyBuckets in CopyOfStoppedOriginal violates Integrity,
+    ignoring_newer_objects_is_caught:
+        IgnoreNewerObjects in OverwrittenMainBucket violates P1Durability,
     ignoring_the_manifest_epoch_is_caught:
         IgnoreManifestEpoch in PausedOwner violates P1Durability,
     dropping_inherited_logs_is_caught:

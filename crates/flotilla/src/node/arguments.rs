@@ -51,6 +51,10 @@ pub struct NodeArguments {
     #[arg(long)]
     pub change_log_stores: bool,
 
+    /// Take over the log stores from the main bucket of which --store is a copy. That one can never run again
+    #[arg(long)]
+    pub adopt_log_stores: bool,
+
     /// IP:PORT for clients
     #[arg(long, value_name = "ADDRESS", value_parser = resolve_address)]
     pub listen: SocketAddr,

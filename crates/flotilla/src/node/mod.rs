@@ -15,7 +15,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_node::{NodeConfig, NodeServices, open_cluster, open_log_buckets, unlock_cluster};
+use flotilla_node::{
+    LogBucketOptions, NodeConfig, NodeServices, open_cluster, open_log_buckets, unlock_cluster,
+};
 use flotilla_peer::{PeerKey, TcpTransport};
 use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
@@ -101,11 +103,12 @@ async fn serve_node(
     let exporter = MetricsExporter::install(runtime)?;
     let (store, mut log_settings) = arguments.stores.connect_stores()?;
     let archive = archive::connect_archive(arguments)?;
-    let log_store_count = log_settings.urls.len();
-    ensure!(
-        matches!(log_store_count, 0 | 1 | 3),
-        "--log-store is given {log_store_count} times, expected 1 or 3"
-    );
+    crate::store_arguments::check_log_stores(&log_settings.urls)?;
+    let log_options = LogBucketOptions {
+        allows_any_change: arguments.change_log_stores,
+        allows_adoption: arguments.adopt_log_stores,
+        start_time: runtime.get_unix_time(),
+    };
     log_settings.zone = arguments.zone.clone();
     let cache_context = || format!("cannot use --cache-dir {}", arguments.cache_dir.display());
     let (cache_file, _directory_lock) =
@@ -136,7 +139,7 @@ async fn serve_node(
     let cluster = cluster
         .with_context(|| format!("cannot open the store {}", arguments.stores.describe_store()))?;
     // After the secrets, so that only a node of this cluster changes its log stores.
-    let opening = open_log_buckets(runtime, &store, log_settings, arguments.change_log_stores);
+    let opening = open_log_buckets(runtime, &store, log_settings, log_options);
     let Some(log_buckets) = drain_request.run_until_cancelled(opening).await.transpose()? else {
         return Ok(());
     };

@@ -50,6 +50,20 @@ pub enum Mutation {
     SkipSealerIdentityCheck,
     /// A sealer overwrites the result of another.
     OverwriteSealedRecord,
+    /// An abandoned log bucket can be added again.
+    AddAbandonedBucket,
+    /// A log bucket that answers with errors can be abandoned.
+    AbandonRefusingBucket,
+    /// A main bucket with another name may write to the log buckets.
+    IgnoreMainBucketName,
+    /// A main bucket with an earlier generation may write to the log buckets.
+    IgnoreLaterGeneration,
+    /// A starting node does not wait for the next generation of the nodes that may be running.
+    SkipGenerationObservation,
+    /// A copy of the main bucket collects garbage in the log buckets of the original.
+    DeleteInReadOnlyBuckets,
+    /// A node starts on a bucket that an older copy has overwritten.
+    IgnoreNewerObjects,
     /// A snapshot overwrites the manifest of a later epoch, and no claim looks for the objects of that epoch.
     IgnoreManifestEpoch,
     /// A claim forgets the logs that the previous owner inherited.

@@ -3,6 +3,10 @@
 use crate::{BlobRef, Epoch, IncarnationId, PackId, ShardId, Slot};
 
 pub const CLUSTER_KEY: &str = "cluster";
+/// In the main bucket and in each log bucket.
+pub const GENERATION_KEY: &str = "generation";
+/// It sorts before `GENERATION_KEY`, so a copy of the bucket in key order has no marker above its generation.
+pub const GENERATION_MARKER_PREFIX: &str = "copy-guards/";
 pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
 /// In each log bucket.
 pub const IDENTITY_KEY: &str = "identity";
@@ -22,6 +26,10 @@ pub fn format_node_key(incarnation: IncarnationId) -> String {
 
 pub fn format_heartbeat_key(incarnation: IncarnationId) -> String {
     format!("{HEARTBEAT_PREFIX}{incarnation}")
+}
+
+pub fn format_generation_marker_key(number: u64) -> String {
+    format!("{GENERATION_MARKER_PREFIX}{number:016x}")
 }
 
 pub fn format_usage_key(incarnation: IncarnationId) -> String {

@@ -36,7 +36,7 @@ pub use history::*;
 pub use ids::*;
 pub use layer::{LayerBuilder, LayerIndex, LayerPage, LayerRef, PackId};
 pub use log::{BatchPart, BatchSummary, BlobPart, BlobRef, LogEntry, Payload, SlotContent};
-pub use log_buckets::{LogBucketEntry, LogBucketRegistry};
+pub use log_buckets::{Generation, LogBucketEntry, LogBucketRegistry};
 pub use metadata::*;
 pub use receipt_file::{ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, ReceiptIndex};
 pub use record::{Change, Receipt, ReceiptKey, Record};

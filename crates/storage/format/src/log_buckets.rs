@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogBucketId, StoredFormat};
+use crate::{FormatError, LogBucketId, StoredFormat, decode_extensible};
 
 /// The `identity` object of a log bucket. It is written once, so a bucket without it has lost objects.
 impl StoredFormat for LogBucketId {
@@ -34,9 +34,36 @@ pub struct LogBucketRegistry {
     pub retired: Vec<LogBucketEntry>,
     /// The retired buckets whose objects the operator has given up. No read waits for them.
     pub abandoned_ids: Vec<LogBucketId>,
+    /// The retired buckets that may belong to another main bucket. Nothing is deleted in them.
+    pub read_only_ids: Vec<LogBucketId>,
+    /// The Unix time at which a node last changed `current`.
+    pub change_time_ms: u64,
 }
 
 impl StoredFormat for LogBucketRegistry {
     const KIND: [u8; 4] = *b"LOGB";
-    const VERSION: u16 = 4;
+    const VERSION: u16 = 5;
+
+    fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
+        let (version, current, retired, abandoned_ids) = decode_extensible(payload)?;
+        Ok(Self { version, current, retired, abandoned_ids, ..Self::default() })
+    }
+}
+
+/// The `generation` object. Running nodes advance it in the main bucket, and then record it where no copy of that
+/// bucket reaches: in the log buckets, or else in the key of a marker.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub number: u64,
+    /// Random, so that two main buckets never have the same value after a copy.
+    pub nonce: u64,
+    /// The name of the main bucket. It may be empty without `log_buckets`.
+    pub main_name: String,
+    /// Where its writer records it. None means a marker.
+    pub log_buckets: Vec<LogBucketId>,
+}
+
+impl StoredFormat for Generation {
+    const KIND: [u8; 4] = *b"GENR";
+    const VERSION: u16 = 5;
 }

@@ -26,6 +26,11 @@ const SETTINGS: DatabaseSettings = DatabaseSettings {
 };
 const PAGE_SIZE: u32 = 512;
 
+fn create_generation() -> Generation {
+    let log_buckets = vec![LogBucketId(1)];
+    Generation { number: 7, nonce: u64::MAX, main_name: "s3://main/a".into(), log_buckets }
+}
+
 fn create_page(seed: u8, period: usize) -> Vec<u8> {
     (0..PAGE_SIZE as usize).map(|index| xxh3_64(&[seed, (index % period) as u8]) as u8).collect()
 }
@@ -297,11 +302,12 @@ fn golden_files_of_every_version_decode_to_the_same_values() {
     let [current, retired] =
         [0, 1].map(|index| vec![LogBucketEntry { id: ids[index], url: format!("s3://{index}") }]);
     let abandoned_ids = vec![retired[0].id];
-    check_golden_file(
-        "log-buckets",
-        4,
-        LogBucketRegistry { version: 3, current, retired, abandoned_ids },
-    );
+    let registry =
+        LogBucketRegistry { version: 3, current, retired, abandoned_ids, ..Default::default() };
+    check_golden_file("log-buckets", 4, registry.clone());
+    let registry = LogBucketRegistry { read_only_ids: vec![ids[2]], change_time_ms: 9, ..registry };
+    check_golden_file("log-buckets", 5, registry);
+    check_golden_file("generation", 5, create_generation());
     for version in 1..=ClusterRecord::VERSION {
         check_golden_file("cluster", version, ClusterRecord { shard_count: 1024, secret: [7; 32] });
     }
@@ -386,6 +392,9 @@ proptest! {
     fn damaged_objects_are_refused(position: usize, mask in 1..=255u8) {
         check_damage(create_manifest(), position, mask);
         check_damage(create_node_record(), position, mask);
+        check_damage(create_generation(), position, mask);
+        let read_only_ids = vec![LogBucketId(1)];
+        check_damage(LogBucketRegistry { read_only_ids, ..Default::default() }, position, mask);
         check_damage(SlotContent::Batch(Lsn(20).iterate_upward().zip(create_entries()).collect()), position, mask);
         check_damage(Section(create_entries()), position, mask);
     }

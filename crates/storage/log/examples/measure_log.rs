@@ -42,7 +42,7 @@ async fn connect_stores(runtime: &Runtime, endpoints: &[String]) -> Store {
     let store = connect("s3://main");
     let connector = Arc::new(settings);
     let settings =
-        LogBucketSettings { connector, urls: vec![], zone: None, abandoned_names: vec![] };
+        LogBucketSettings { connector, main_name: String::new(), urls: vec![], zone: None };
     store.with_log_buckets(Some(LogBuckets::connect(runtime.clone(), settings, &entries).unwrap()))
 }
 

@@ -9,7 +9,8 @@ use futures::{StreamExt, stream};
 
 use crate::Log;
 use crate::copies::{LogObjectKind, read_log_object};
-use crate::quorum::{BucketSet, Member};
+use crate::majority::MajoritySet;
+use crate::quorum::Member;
 use crate::salvage::find_restored_payload;
 
 const MAX_INLINE_BYTES: usize = 64 << 10;
@@ -35,7 +36,7 @@ impl Log {
             .log_store
             .with_class(TrafficClass::Awaited)
             .with_fairness_key(database_id.0 as u64);
-        let buckets = &BucketSet::from_current(store).into_blob_buckets();
+        let buckets = &MajoritySet::from_current(store).into_blob_buckets();
         stream::iter(format_blob_keys(blob).enumerate())
             .for_each_concurrent(MAX_CONCURRENT_PARTS, |(index, key)| {
                 let end = record_bytes.len().min((index + 1) * PART_BYTES);

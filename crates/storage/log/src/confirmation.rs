@@ -193,8 +193,7 @@ impl Log {
 
     async fn confirm_ticket(self: Arc<Self>, ticket: ConfirmationTicket, send_time: Duration) {
         let check_bucket = |member: &Member| self.clone().is_unfenced_in(member.store.clone());
-        let quorum_size = self.buckets.get_quorum_size(Mutation::ConfirmByOneGet);
-        if self.buckets.request_quorum(quorum_size, check_bucket).await {
+        if self.buckets.request_quorum(Some(Mutation::ConfirmByOneGet), check_bucket).await {
             if !self.config.read_lease.is_zero() {
                 let end_time = (send_time + self.config.read_lease).as_nanos() as u64;
                 self.confirmations.lease_end_time.fetch_max(end_time, Ordering::SeqCst);

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use flotilla_format::IncarnationId;
-use flotilla_format::keys::{HEARTBEAT_PREFIX, NODE_PREFIX, parse_key_id};
+use flotilla_format::keys::{HEARTBEAT_PREFIX, NODE_PREFIX, format_node_key, parse_key_id};
+use flotilla_format::{IncarnationId, LogBucketId, NodeRecord, NodeStatus};
 use flotilla_store::{ObjectError, Store};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{FreezeOutcome, freeze_log, seal_log};
@@ -38,4 +39,15 @@ pub async fn seal_all_logs(store: &Store) -> Result<(), ObjectError> {
     };
     let seals = stream::iter(list_incarnations(store).await).map(seal);
     seals.buffer_unordered(MAX_CONCURRENT_SEALS).try_collect().await
+}
+
+/// Returns the members whose logs are in log buckets and are not sealed, with those buckets.
+pub async fn list_unsealed_logs(store: &Store) -> BTreeMap<IncarnationId, Vec<LogBucketId>> {
+    let reads = store.list(HEARTBEAT_PREFIX).await.into_iter().map(|entry| async move {
+        let incarnation = IncarnationId(parse_key_id(&entry.key)?);
+        let record: NodeRecord = store.read_value(&format_node_key(incarnation)).await.ok()?.value;
+        (record.status != NodeStatus::Sealed && !record.log_buckets.is_empty())
+            .then_some((incarnation, record.log_buckets))
+    });
+    join_all(reads).await.into_iter().flatten().collect()
 }

@@ -4,12 +4,14 @@ mod archive_buffer;
 mod batcher;
 mod blobs;
 mod confirmation;
+mod copied_logs;
 mod copies;
 mod heartbeat;
 mod history;
 mod incarnations;
 mod locations;
 mod log;
+mod majority;
 mod probe;
 mod quorum;
 mod ranges;
@@ -27,11 +29,12 @@ mod uploads;
 
 pub use blobs::{get_max_record_bytes, read_record_bytes};
 pub use confirmation::ConfirmationTicket;
+pub use copied_logs::seal_copied_log;
 pub use history::{
     HistoryCursor, HistorySearch, LogExpiry, UnreadableObject, copy_blobs_to_main_bucket,
     list_retired_segments, read_retained_entries, retire_sealed_segments,
 };
-pub use incarnations::{list_incarnations, seal_all_logs};
+pub use incarnations::{list_incarnations, list_unsealed_logs, seal_all_logs};
 pub use log::{Log, LogConfig};
 pub use reader::{LogReader, LogReaders};
 pub use salvage::{SalvagedLog, salvage_log};

@@ -14,7 +14,7 @@ use crate::archive_buffer::ArchiveBuffer;
 use crate::batcher::{Batcher, SLOT_WINDOW};
 use crate::confirmation::Confirmations;
 use crate::locations::Locations;
-use crate::quorum::BucketSet;
+use crate::majority::MajoritySet;
 use crate::segments::Retention;
 use crate::timeline::Timeline;
 
@@ -67,7 +67,7 @@ pub struct Log {
     /// The main bucket.
     pub(crate) log_store: Store,
     /// Those of the slots, with `TrafficClass::Log`.
-    pub(crate) buckets: BucketSet,
+    pub(crate) buckets: MajoritySet,
     pub(crate) state: Mutex<LogState>,
     pub(crate) retention: Mutex<Retention>,
     pub(crate) archive_buffer: Mutex<ArchiveBuffer>,
@@ -86,7 +86,7 @@ impl Log {
     pub async fn start(store: &Store, config: LogConfig) -> Arc<Self> {
         let log_store = store.with_class(TrafficClass::Log);
         let runtime = log_store.get_runtime().clone();
-        let buckets = BucketSet::from_current(&log_store);
+        let buckets = MajoritySet::from_current(&log_store);
         let (incarnation, record) = loop {
             let incarnation = IncarnationId(runtime.generate_random_u64());
             let record = NodeRecord {

@@ -8,9 +8,10 @@ use flotilla_runtime::Pool;
 use flotilla_store::{Latencies, Method, Progress, PutCondition, Store};
 
 use crate::Log;
-use crate::quorum::{BucketSet, Member};
+use crate::majority::MajoritySet;
+use crate::quorum::Member;
 
-impl BucketSet {
+impl MajoritySet {
     async fn try_probe(
         &self,
         method: Method,
@@ -22,7 +23,7 @@ impl BucketSet {
             let (store, key, condition) = (member.store.clone(), key.clone(), condition.clone());
             async move { store.try_probe(method, &key, size, condition).await }
         };
-        self.request_quorum(self.quorum_size, probe).await
+        self.request_quorum(None, probe).await
     }
 }
 

@@ -1,10 +1,8 @@
-//! The buckets that hold one log, and requests to a majority of them. A log in the main bucket is a quorum of
+//! The buckets that hold one log, as its readers and sealers see them. A log in the main bucket is a quorum of
 //! one of one. `journal/zones.md` has the rules, and the failure that each prevents.
 
-use std::future::{pending, poll_fn, ready};
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use flotilla_format::LogBucketId;
@@ -13,12 +11,7 @@ use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{Latencies, LogBucket, LogBucketRef, LogBucketState, ObjectError, Store};
 use futures::FutureExt;
-use futures::future::{BoxFuture, select};
-
-/// How long a request continues after the others have formed a quorum. A cancellation closes its connection.
-const LATE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// A bucket without a free permit for late requests gets a request only if the others take this long.
-const LAGGING_BUCKET_DELAY: Duration = Duration::from_millis(100);
+use futures::future::select;
 
 #[derive(Clone)]
 pub(crate) struct Member {
@@ -45,27 +38,6 @@ impl Member {
         let own_zone = main_store.get_log_buckets().and_then(|known| known.get_zone());
         self.bucket.as_ref().and_then(|bucket| bucket.url.zone.as_ref()) == own_zone
     }
-
-    fn is_lagging(&self) -> bool {
-        self.bucket.as_ref().is_some_and(|b| b.late_request_permits.available_permits() == 0)
-    }
-
-    /// Lets `request` complete, unless the bucket has too many such requests. One that fails keeps its permit until
-    /// the timeout, which bounds the rate of requests to a dead bucket.
-    fn detach_request(&self, request: BoxFuture<'static, bool>) {
-        let permits = self.bucket.as_ref().map(|bucket| bucket.late_request_permits.clone());
-        let Some(Ok(permit)) = permits.map(|permits| permits.try_acquire_owned()) else { return };
-        let runtime = self.store.get_runtime().clone();
-        self.store.get_runtime().spawn(self.store.get_pool(), async move {
-            let success = async {
-                if !request.await {
-                    pending::<()>().await;
-                }
-            };
-            runtime.run_with_timeout(LATE_REQUEST_TIMEOUT, success).await;
-            drop(permit);
-        });
-    }
 }
 
 #[derive(Clone)]
@@ -75,7 +47,7 @@ pub(crate) struct BucketSet {
     pub ids: Vec<LogBucketId>,
     /// Without the buckets that are unknown or abandoned.
     pub members: Vec<Member>,
-    /// The copies that make an object durable. Any two sets of this size intersect, unless a bucket is abandoned.
+    /// The responses that a reader or a sealer needs. It is less than a majority only after an abandonment.
     pub quorum_size: usize,
 }
 
@@ -130,12 +102,6 @@ impl BucketSet {
         self.members.iter().enumerate().filter(|(_, member)| !member.is_lost())
     }
 
-    /// Returns whether more buckets than a quorum answer in time.
-    pub fn has_spare_bucket(&self) -> bool {
-        let is_prompt = |m: &&Member| m.get_state() == LogBucketState::Up && !m.is_lagging();
-        self.members.iter().filter(is_prompt).count() > self.quorum_size
-    }
-
     /// Returns every bucket that may have an object of the log.
     pub fn list_with_main_bucket(&self) -> Vec<Member> {
         let main = (!self.is_main_bucket())
@@ -160,70 +126,17 @@ impl BucketSet {
         if is_mutated(mutation) { 1 } else { self.quorum_size }
     }
 
-    /// Sends a request to every bucket, and returns whether `quorum_size` of them have returned true.
-    pub async fn request_quorum<F: Future<Output = bool> + Send + 'static>(
-        &self,
-        quorum_size: usize,
-        send_request: impl Fn(&Member) -> F,
-    ) -> bool {
-        let mut lagging_index = self
-            .list_voters()
-            .filter(|(_, member)| member.is_lagging())
-            .max_by_key(|(_, member)| member.get_state() != LogBucketState::Up)
-            .map(|(index, _)| index)
-            .filter(|_| self.list_voters().count() > quorum_size);
-        let mut lagging_timer =
-            lagging_index.map(|_| self.get_runtime().sleep(LAGGING_BUCKET_DELAY));
-        let mut requests: Vec<_> = (self.list_voters())
-            .filter(|(index, _)| Some(*index) != lagging_index)
-            .map(|(_, member)| (member, send_request(member).boxed()))
-            .collect();
-        let (mut vote_count, mut failed_members) = (0, Vec::new());
-        let has_quorum = poll_fn(|context| {
-            loop {
-                requests.retain_mut(|(member, request)| {
-                    let Poll::Ready(is_success) = request.poll_unpin(context) else { return true };
-                    match is_success && !member.is_lost() {
-                        true => vote_count += 1,
-                        false => failed_members.push(*member),
-                    }
-                    false
-                });
-                if vote_count >= quorum_size {
-                    return Poll::Ready(true);
-                }
-                let is_due = !failed_members.is_empty()
-                    || lagging_timer.as_mut().is_some_and(|t| t.poll_unpin(context).is_ready());
-                match lagging_index.take_if(|_| is_due).map(|index| &self.members[index]) {
-                    Some(member) => requests.push((member, send_request(member).boxed())),
-                    None if requests.is_empty() => return Poll::Ready(false),
-                    None => return Poll::Pending,
-                }
-                lagging_timer = None;
-            }
-        });
-        if !has_quorum.await {
-            return false;
-        }
-        requests.extend(failed_members.into_iter().map(|member| (member, ready(false).boxed())));
-        requests.into_iter().for_each(|(member, request)| member.detach_request(request));
-        true
-    }
-
-    /// Returns once a quorum has stored `bytes` under `key`, which is unique to the caller.
-    pub async fn put_object(&self, key: &str, bytes: bytes::Bytes) {
-        let put = |member: &Member| {
-            let (store, key, bytes) = (member.store.clone(), key.to_owned(), bytes.clone());
-            async move { store.put(&key, bytes).await }.map(|()| true)
-        };
-        if !self.request_quorum(self.get_quorum_size(Mutation::StoreBlobOnce), put).await {
-            // Only lost buckets fail, and a loss is permanent.
-            pending::<()>().await;
-        }
+    /// Returns false for a log bucket that may belong to another main bucket.
+    pub fn allows_deletion(&self, member: &Member) -> bool {
+        let known_buckets = self.main_store.get_log_buckets();
+        member.get_id().zip(known_buckets).is_none_or(|(id, known)| known.allows_deletion(id))
+            || is_mutated(Mutation::DeleteInReadOnlyBuckets)
     }
 
     pub fn enqueue_deletion(&self, keys: Vec<String>) {
-        self.list_voters().for_each(|(_, member)| member.store.enqueue_deletion(keys.clone()));
+        for (_, member) in self.list_voters().filter(|(_, member)| self.allows_deletion(member)) {
+            member.store.enqueue_deletion(keys.clone());
+        }
     }
 
     /// Returns the value of the last bucket that a quorum waits for. A lower value must be the better one.

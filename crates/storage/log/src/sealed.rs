@@ -108,7 +108,9 @@ pub(crate) async fn delete_bucket_contents(
         // A retired bucket may never answer again.
         is_deleted.unwrap_or(!current_ids.contains(&id))
     };
-    let members = BucketSet::open(store, &record.log_buckets).await.list_with_main_bucket();
+    let buckets = BucketSet::open(store, &record.log_buckets).await;
+    let mut members = buckets.list_with_main_bucket();
+    members.retain(|member| buckets.allows_deletion(member));
     join_all(members.into_iter().map(delete_in_bucket)).await.into_iter().all(|is_empty| is_empty)
 }
 

@@ -98,8 +98,8 @@ impl Log {
         let start_time = self.runtime.get_monotonic_time();
         let upload_copy =
             |member: &Member| self.clone().upload_copy(member.clone(), upload.clone());
-        let quorum_size = self.buckets.get_quorum_size(Mutation::AcknowledgeOneCopy);
-        let mut copies = pin!(self.buckets.request_quorum(quorum_size, upload_copy));
+        let mut copies =
+            pin!(self.buckets.request_quorum(Some(Mutation::AcknowledgeOneCopy), upload_copy));
         let is_stored = loop {
             match self.runtime.run_with_timeout(STALL_CHECK_INTERVAL, &mut copies).await {
                 Some(is_stored) => break is_stored,

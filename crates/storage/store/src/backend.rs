@@ -48,6 +48,15 @@ pub enum StoreError {
     /// Like `Failed`, with a cause that suggests a wrong endpoint, bucket, region or credentials.
     #[error("the store request failed: {0}")]
     Misconfigured(String),
+    /// Like `Misconfigured`, with the code `NoSuchBucket`.
+    #[error("the store request failed: {0}")]
+    BucketMissing(String),
+    /// Like `Misconfigured`, but no server has answered: the host is unknown, or refuses connections.
+    #[error("the store request failed: {0}")]
+    Unreachable(String),
+    /// Like `Failed`, but no server has answered: the request has timed out, or its connection has broken.
+    #[error("the store request failed: {0}")]
+    Unanswered(String),
     /// Like `Failed`, with status 429 or the code `SlowDown`: the store asks for fewer requests.
     #[error("the store request failed: {0}")]
     Throttled(String),

@@ -74,11 +74,16 @@ async fn wait_for_answer<T, F: Future<Output = Result<T, StoreError>>>(
             Some(Ok(output)) => return Ok(Some(output)),
             Some(Err(StoreError::NotFound | StoreError::Rejected)) => return Ok(None),
             Some(Err(error)) => error,
-            None => StoreError::Failed(format!(
+            None => StoreError::Unanswered(format!(
                 "the endpoint did not answer within {ATTEMPT_TIMEOUT:?}"
             )),
         };
-        let is_misconfigured = matches!(error, StoreError::Misconfigured(_));
+        let is_misconfigured = matches!(
+            error,
+            StoreError::Misconfigured(_)
+                | StoreError::BucketMissing(_)
+                | StoreError::Unreachable(_)
+        );
         misconfigured_count = if is_misconfigured { misconfigured_count + 1 } else { 0 };
         if misconfigured_count == MAX_MISCONFIGURED_COUNT
             || runtime.get_elapsed_time(start_time) >= OUTAGE_TIMEOUT

@@ -27,6 +27,11 @@ impl StoreUrl {
     pub fn get_name(&self) -> String {
         format!("s3://{}/{}", self.bucket, self.prefix).trim_end_matches('/').to_owned()
     }
+
+    /// Returns the zone id in the name of an S3 Express bucket, `NAME--ZONE--x-s3`.
+    pub fn get_express_zone(&self) -> Option<&str> {
+        Some(crate::s3::strip_express_suffix(&self.bucket)?.rsplit_once("--")?.1)
+    }
 }
 
 impl FromStr for StoreUrl {

@@ -66,9 +66,13 @@ async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str, is_throt
     ];
     for error in errors {
         let cause = match (error, is_throttled) {
-            (StoreError::Throttled(cause), true) | (StoreError::Misconfigured(cause), false) => {
-                cause
-            }
+            (StoreError::Throttled(cause), true)
+            | (
+                StoreError::Misconfigured(cause)
+                | StoreError::BucketMissing(cause)
+                | StoreError::Unreachable(cause),
+                false,
+            ) => cause,
             (error, _) => panic!("is_throttled is {is_throttled}, but got {error:?}"),
         };
         assert!(cause.contains(expected_cause) && !cause.contains("secret"), "{cause}");
@@ -188,7 +192,8 @@ async fn write_with_an_unknown_outcome_is_not_retried() {
     for (key, effect) in [("a", FaultEffect::LoseResponse), ("b", FaultEffect::FailAfterApplying)] {
         control.add_fault(Fault::new(effect).with_max_count(1)).await.unwrap();
         let result = backend.put(key, CONTENT, PutCondition::Absent).await;
-        assert!(matches!(result, Err(StoreError::Failed(_))), "{result:?}");
+        let is_unknown = matches!(result, Err(StoreError::Failed(_) | StoreError::Unanswered(_)));
+        assert!(is_unknown, "{result:?}");
         assert_eq!(backend.get(key, None).await.unwrap().bytes, CONTENT);
     }
     control.add_fault(Fault::new(FaultEffect::Conflict).with_max_count(1)).await.unwrap();

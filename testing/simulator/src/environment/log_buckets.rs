@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flotilla_store::{
     ConnectionCheck, LogBucketSettings, StoreBackend, StoreBackends, StoreConnector, StoreUrl,
 };
@@ -14,9 +15,22 @@ use crate::executor::ProcessId;
 pub const ZONE_COUNT: usize = 3;
 /// The archive is a further bucket, which no fault destroys.
 pub const ARCHIVE_BUCKET: usize = 900;
+/// The machine with this index has `COPY_BUCKET` as its main bucket.
+pub const COPY_MACHINE: usize = 99;
+pub const COPY_BUCKET: usize = 902;
+pub const MAIN_NAME: &str = "s3://main";
+
+/// The options of the node on `COPY_MACHINE`.
+#[derive(Clone, Debug, Default)]
+pub struct CopyOptions {
+    pub main_name: &'static str,
+    pub log_bucket_numbers: Vec<usize>,
+    pub allows_adoption: bool,
+}
 
 #[derive(Default)]
 pub struct LogBucketStates {
+    pub copy_options: CopyOptions,
     /// The buckets that a node names when its process starts. `None` in a run that never has any.
     pub configured_numbers: Option<Vec<usize>>,
     /// Whether a node names `ARCHIVE_BUCKET` when its process starts.
@@ -77,16 +91,40 @@ impl Store {
         machine: usize,
         process: ProcessId,
     ) -> Option<LogBucketSettings> {
-        let numbers = self.log_buckets.lock().configured_numbers.clone()?;
+        let states = self.log_buckets.lock();
+        let (main_name, numbers) = match machine {
+            COPY_MACHINE => {
+                (states.copy_options.main_name, states.copy_options.log_bucket_numbers.clone())
+            }
+            _ => (MAIN_NAME, states.configured_numbers.clone()?),
+        };
         let create_url = |number: usize| {
             format!("s3://{number}?zone={}", format_zone_name(number)).parse().expect("it is valid")
         };
         Some(LogBucketSettings {
             connector: Arc::new(Connector { store: self.clone(), machine, process }),
+            main_name: main_name.to_owned(),
             urls: numbers.into_iter().map(create_url).collect(),
             zone: Some(format_zone_name(machine)),
-            abandoned_names: Vec::new(),
         })
+    }
+
+    pub fn allows_adoption(&self, machine: usize) -> bool {
+        machine == COPY_MACHINE && self.log_buckets.lock().copy_options.allows_adoption
+    }
+
+    /// Returns the objects of the main bucket at once.
+    pub fn copy_main_bucket(&self) -> Vec<(String, Bytes)> {
+        let keys = self.list_objects("").into_iter().map(|entry| entry.key);
+        let read = |key: String| Some((key.clone(), self.get_object(&key)?.bytes));
+        keys.filter(|key| !key.starts_with('~')).filter_map(read).collect()
+    }
+
+    /// Overwrites `objects` in `bucket` at once, and leaves its others.
+    pub fn write_objects(&self, bucket: Option<usize>, objects: &[(String, Bytes)]) {
+        for (key, bytes) in objects {
+            self.replace_object(&format_bucket_key(bucket, key), Some(bytes.clone()));
+        }
     }
 
     /// Deletes all objects of a log bucket. Its connections survive, which the manual excludes.

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::interception::{Interceptor, Phase};
-use super::log_buckets::LogBucketStates;
+use super::log_buckets::{COPY_BUCKET, COPY_MACHINE, LogBucketStates};
 use super::{Link, Method, StoreRequest, ZONE_COUNT, format_bucket_key};
 use crate::executor::{self, ProcessId, random, sleep};
 use crate::statistics::{count_event, count_events};
@@ -77,7 +77,12 @@ pub struct Store {
 
 impl Store {
     pub fn connect(self: &Arc<Self>, machine: usize, process: ProcessId) -> StoreBackends {
-        let client = self.connect_bucket(machine, process, None, None);
+        let client = self.connect_bucket(
+            machine,
+            process,
+            (machine == COPY_MACHINE).then_some(COPY_BUCKET),
+            None,
+        );
         StoreBackends { log: client.clone(), background: client }
     }
 

@@ -2,6 +2,7 @@
 
 mod damage;
 mod links;
+mod operator;
 mod processes;
 mod repair;
 mod trigger;
@@ -16,6 +17,7 @@ use crate::environment::Interception;
 use crate::executor::{random, sleep};
 use crate::statistics::count_event;
 
+pub use operator::COPY_LOG_BUCKETS;
 pub use processes::seal_from_outside;
 pub use repair::RepairFindings;
 pub use zones::ZoneFault;

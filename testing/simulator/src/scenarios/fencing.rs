@@ -57,7 +57,8 @@ pub async fn run_segment_during_stall() -> Result<(), Failure> {
             request.is_request_for(Method::Put, "log/")
         });
         let write = cluster.run_operation(Target::Any, OperationKind::Write, 0);
-        let deletion = cluster.observe_store(|request| request.method == Method::Delete);
+        let deletion =
+            cluster.observe_store(|request| request.is_request_for(Method::Delete, "log/"));
         run_with_timeout(2 * cluster.config.node.segment_period, deletion.wait_for_match()).await;
         drop(response);
         let outcome = write.await;

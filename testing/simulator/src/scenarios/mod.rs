@@ -1,9 +1,11 @@
 //! What a run does. A seed varies the timing of every scenario, and some steps of the scripted ones.
 
+mod abandoned_buckets;
 mod balancing;
 mod catalog;
 mod compaction;
 mod congestion;
+mod copied_main_bucket;
 mod copied_objects;
 mod cursors;
 mod damaged_objects;
@@ -46,7 +48,7 @@ use self::copied_objects::{AbandonedObject, Omission, Restart};
 use self::degradation::Degradation::{Flapping, Link, PeerDelay, Starvation, StoreDelay};
 use self::degradation::run_degraded_nodes;
 use self::impairments::{Hang, run_impaired_owner};
-use crate::environment::{Effect, Method};
+use crate::environment::{Effect, MAIN_NAME, Method};
 use crate::failure::Failure;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -121,6 +123,24 @@ pub enum Scenario {
     ZoneLossAfterReturn,
     /// A node that starts slowly, with outdated log stores, must not undo a later change.
     SlowStartWithOutdatedBuckets,
+    /// A node on a copy of the main bucket must not write to the log buckets of the running original.
+    CopyBesideRunningOriginal,
+    /// The same while the original is stopped.
+    CopyOfStoppedOriginal,
+    /// The same with a copy that has the name of the original.
+    NamesakeOfStoppedOriginal,
+    /// The same with an original that records no generation.
+    RehearsedUpgrade,
+    /// A cluster moves to another main bucket with its log buckets.
+    AdoptionByCopy,
+    /// An older copy is written over the main bucket.
+    OverwrittenMainBucket,
+    /// A log bucket that answers with errors must not be abandoned.
+    AbandonmentOfRefusingBucket,
+    /// An abandoned log bucket must not be added again.
+    ReturnOfAbandonedBucket,
+    /// A log bucket is recorded as both current and abandoned.
+    BucketAddedAgainByEarlierRelease,
     /// Writers that repeat after a short request timeout offer more than the write budget admits.
     QueueBeyondRequestTimeout,
     /// H1: a 10 MB commit beside small ones.
@@ -590,6 +610,27 @@ impl Scenario {
             }
             Self::DamagedCopies => zone_outages::run_damaged_copies().await,
             Self::BucketOutageUnderLoad => zone_outages::run_bucket_outage_under_load().await,
+            Self::CopyBesideRunningOriginal => {
+                copied_main_bucket::run_copy_beside_running_original().await
+            }
+            Self::CopyOfStoppedOriginal => {
+                copied_main_bucket::run_renamed_copy_of_stopped_original().await
+            }
+            Self::NamesakeOfStoppedOriginal => {
+                copied_main_bucket::run_copy_of_stopped_original(MAIN_NAME).await
+            }
+            Self::RehearsedUpgrade => copied_main_bucket::run_rehearsed_upgrade().await,
+            Self::AdoptionByCopy => copied_main_bucket::run_adoption_by_copy().await,
+            Self::OverwrittenMainBucket => copied_main_bucket::run_overwritten_main_bucket().await,
+            Self::AbandonmentOfRefusingBucket => {
+                abandoned_buckets::run_abandonment_of_refusing_bucket().await
+            }
+            Self::ReturnOfAbandonedBucket => {
+                abandoned_buckets::run_return_of_abandoned_bucket().await
+            }
+            Self::BucketAddedAgainByEarlierRelease => {
+                abandoned_buckets::run_bucket_added_again_by_earlier_release().await
+            }
             Self::SlowStartWithOutdatedBuckets => {
                 zone_outages::run_slow_start_with_outdated_buckets().await
             }

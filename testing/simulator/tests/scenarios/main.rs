@@ -3,6 +3,7 @@
 mod failure_rule;
 mod history;
 mod limited_links;
+mod log_stores;
 
 use std::num::NonZeroUsize;
 

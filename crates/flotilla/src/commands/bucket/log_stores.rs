@@ -2,58 +2,68 @@
 
 use std::time::Duration;
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use flotilla_format::LogBucketEntry;
-use flotilla_store::{LogBucketSettings, LogBuckets, Store, read_registry};
+use flotilla_node::abandon_log_buckets;
+use flotilla_store::{LogBucketFailure, LogBucketSettings, LogBuckets, Store, read_registry};
+use futures::future::join_all;
 
-/// A bucket that is silent for this time is left out, since `Store` would ask it forever.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+use super::READ_TIMEOUT;
 
-/// Returns `store` with the log buckets that work, and a description of each current one that does not.
+/// Gives up the log buckets `names`, if there are any.
+pub async fn abandon_log_stores(
+    store: &Store,
+    settings: &LogBucketSettings,
+    names: &[String],
+) -> Result<()> {
+    if !names.is_empty() {
+        let abandonment = abandon_log_buckets(store, settings, names);
+        let result = store.get_runtime().run_with_timeout(READ_TIMEOUT, abandonment).await;
+        result.with_context(|| format!("the store's requests failed for {READ_TIMEOUT:?}"))??;
+        eprintln!(
+            "Gave up {}. Any database may lack its last commits from before that loss.",
+            names.join(" and ")
+        );
+    }
+    Ok(())
+}
+
+/// Returns `store` with the log buckets that work, and a description of each current one that does not. The others
+/// are left out, since `Store` would ask them forever.
 pub async fn open_log_stores(
     store: Store,
     settings: LogBucketSettings,
 ) -> Result<(Store, Vec<String>)> {
     let registry = read_registry(&store).await?.map(|stored| stored.value).unwrap_or_default();
-    let entries = [&registry.current[..], &registry.retired].concat();
+    let mut entries = [&registry.current[..], &registry.retired].concat();
     let names: Vec<_> = entries.iter().map(LogBucketEntry::get_name).collect();
-    let abandoned_names = settings.abandoned_names.clone();
-    for name in settings.urls.iter().map(|url| url.get_name()).chain(abandoned_names.clone()) {
+    for name in settings.urls.iter().map(|url| url.get_name()) {
         ensure!(names.contains(&name), "{name} is none of the cluster's log stores, {names:?}");
     }
+    entries.retain(|entry| !registry.abandoned_ids.contains(&entry.id));
     let runtime = store.get_runtime().clone();
-    let all_settings = LogBucketSettings { abandoned_names: Vec::new(), ..settings.clone() };
-    let all_buckets =
-        LogBuckets::connect(runtime.clone(), all_settings, &entries).map_err(Error::msg)?;
-    let checks = all_buckets.list_current_buckets().into_iter().map(async |bucket| {
-        (
-            bucket.get_id(),
-            bucket.url.get_name(),
-            bucket.wait_for_identity(&store, RESPONSE_TIMEOUT).await,
-        )
-    });
+    let checks = entries.iter().map(|e| settings.diagnose_bucket(&runtime, e, Duration::ZERO));
+    let results = join_all(checks).await;
     let buckets = LogBuckets::connect(runtime, settings, &registry.current).map_err(Error::msg)?;
-    let (mut errors, mut working_count, mut abandoned_count) = (Vec::new(), 0, 0);
-    for (id, name, result) in futures::future::join_all(checks).await {
-        let is_current = buckets.get_current_ids().contains(&id);
-        match (result, abandoned_names.contains(&name)) {
-            (Ok(()), true) => {
-                anyhow::bail!("the log store {name} still works, so it cannot be abandoned")
-            }
-            (Ok(()), false) => working_count += usize::from(is_current),
-            (Err(_), true) => abandoned_count += usize::from(is_current),
-            (Err(error), false) => {
-                buckets.exclude_bucket(id);
-                errors.extend(is_current.then_some(error));
-            }
+    let mut failures = Vec::new();
+    for (entry, result) in entries.iter().zip(results) {
+        if let Err(failure) = result {
+            buckets.exclude_bucket(entry.id);
+            failures.extend(registry.current.contains(entry).then_some(failure));
         }
     }
-    let bucket_count = registry.current.len();
-    ensure!(
-        working_count >= (bucket_count / 2 + 1).min(bucket_count - abandoned_count),
-        "no quorum of the log stores works; --log-store sets their endpoints, and `flotilla repair \
-         --abandon-log-store` gives one up: {}",
-        errors.join("; ")
-    );
+    let errors: Vec<_> = failures.iter().map(ToString::to_string).collect();
+    if !errors.is_empty() && 2 * errors.len() >= registry.current.len() {
+        let advice = match failures.iter().any(|f| matches!(f, LogBucketFailure::Inconclusive(_))) {
+            true => "",
+            false => {
+                ", and `flotilla repair --abandon-log-store` gives up one that is gone for good"
+            }
+        };
+        let errors = errors.join("; ");
+        bail!(
+            "no quorum of the log stores works; --log-store sets their endpoints{advice}: {errors}"
+        );
+    }
     Ok((store.with_log_buckets(Some(buckets)), errors))
 }

@@ -34,7 +34,7 @@ pub use recovery::{RecoveryArguments, recover_cluster};
 pub use repair::{RepairArguments, repair_bucket};
 pub use verify::{VerifyArguments, verify_bucket};
 
-use self::log_stores::open_log_stores;
+use self::log_stores::{abandon_log_stores, open_log_stores};
 use super::exit::Failure;
 use super::run_until_signal;
 use crate::store_arguments::StoreArguments;
@@ -109,7 +109,7 @@ fn run_on_bucket(
     run_without_log_stores(arguments, Vec::new(), command)
 }
 
-/// Like `run_on_bucket`, without the log buckets `abandoned_names`.
+/// Like `run_on_bucket`, after it has given up the log buckets `abandoned_names`.
 fn run_without_log_stores(
     arguments: &BucketArguments,
     abandoned_names: Vec<String>,
@@ -119,12 +119,12 @@ fn run_without_log_stores(
     let runtime = Runtime::new(platform.clone());
     platform.run_main(run_until_signal(async {
         let (backends, settings) = arguments.stores.connect_stores()?;
-        let settings = LogBucketSettings { abandoned_names, ..settings };
         let archive = arguments.stores.connect_archive(&arguments.stores.store)?;
         let gap_count = Arc::<AtomicUsize>::default();
         let opening = open_bucket(
             Store::new(runtime.clone(), &backends),
             settings,
+            abandoned_names,
             archive,
             arguments.timestamp,
             gap_count.clone(),
@@ -144,6 +144,7 @@ fn run_without_log_stores(
 async fn open_bucket(
     mut store: Store,
     settings: LogBucketSettings,
+    abandoned_names: Vec<String>,
     archive: StoreBackends,
     time: Option<Timestamp>,
     gap_count: Arc<AtomicUsize>,
@@ -173,6 +174,7 @@ async fn open_bucket(
             );
         }
     };
+    abandon_log_stores(&store, &settings, &abandoned_names).await?;
     let (store, log_store_errors) = open_log_stores(store, settings).await?;
     for error in &log_store_errors {
         eprintln!("warning: continuing without the log store {error}");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use flotilla_format::ShardId;
-use flotilla_node::abandon_log_buckets;
+use flotilla_node::check_log_bucket_binding;
 use flotilla_shard::repair::{DamagedBatch, Repairer, ShardLoss, ShardRepair};
 use flotilla_store::StoreUrl;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -69,18 +69,15 @@ pub fn repair_bucket(arguments: &RepairArguments) -> Result<()> {
     let names =
         arguments.abandon_log_store.iter().map(|url| Ok(url.parse::<StoreUrl>()?.get_name()));
     let abandoned_names: Vec<_> = names.collect::<Result<_>>()?;
-    run_without_log_stores(&arguments.bucket, abandoned_names.clone(), async |bucket| {
+    run_without_log_stores(&arguments.bucket, abandoned_names, async |bucket| {
         anyhow::ensure!(
             !bucket.is_archive,
             "--store is an archive, which `repair` does not change"
         );
-        if !abandoned_names.is_empty() {
-            let (store, names) = (bucket.store.clone(), abandoned_names.clone());
-            bucket.run_read(async move { Ok(abandon_log_buckets(&store, &names).await) }).await??;
-            eprintln!(
-                "Gave up {}. Any database may lack its last commits from before that loss.",
-                abandoned_names.join(" and ")
-            );
+        // A reset seals all logs.
+        if !arguments.reset_shard.is_empty() {
+            let store = bucket.store.clone();
+            bucket.run_read(async move { Ok(check_log_bucket_binding(&store).await) }).await??;
         }
         let repairer = Arc::new(Repairer::new(bucket.store.clone()));
         let (report, repairs) = plan_repairs(&bucket, &repairer, arguments).await?;

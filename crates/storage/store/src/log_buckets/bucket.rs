@@ -29,7 +29,7 @@ const MAX_LATE_REQUEST_COUNT: usize = 64;
 pub enum LogBucketState {
     Up,
     Down,
-    /// It lacks its identity, and this process never uses it again.
+    /// It lacks its identity or belongs to another main bucket, and this process never uses it again.
     Lost,
 }
 
@@ -86,6 +86,11 @@ impl LogBucket {
             (false, true) => LogBucketState::Down,
             (false, false) => LogBucketState::Up,
         }
+    }
+
+    /// Makes the bucket `LogBucketState::Lost`.
+    pub fn record_loss(&self) {
+        self.identity.record_loss();
     }
 
     /// Reads the identity once. Call it on the pool of the class of `template`.

@@ -33,6 +33,10 @@ impl Identity {
         self.is_lost.load(Ordering::SeqCst)
     }
 
+    pub fn record_loss(&self) {
+        self.is_lost.store(true, Ordering::SeqCst);
+    }
+
     /// Checks the response to a GET of `IDENTITY_KEY`. A loss is permanent: a bucket that gets its identity back
     /// from a backup still lacks later objects.
     pub fn check_response(

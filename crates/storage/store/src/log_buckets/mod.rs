@@ -1,9 +1,10 @@
 //! The log buckets that a process can reach. `flotilla-log` forms quorums of them.
 
 mod bucket;
+mod diagnosis;
 mod identity;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flotilla_format::keys::LOG_BUCKETS_KEY;
@@ -12,6 +13,7 @@ use flotilla_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 
 pub use self::bucket::{LogBucket, LogBucketState};
+pub use self::diagnosis::LogBucketFailure;
 pub use self::identity::ConnectionCheck;
 use crate::{ObjectError, Store, StoreBackend, StoreUrl, Versioned};
 
@@ -28,21 +30,19 @@ pub trait StoreConnector: Send + Sync {
 #[derive(Clone)]
 pub struct LogBucketSettings {
     pub connector: Arc<dyn StoreConnector>,
+    /// The name of the main bucket.
+    pub main_name: String,
     /// Each replaces the recorded URL with the same name, since processes may use different endpoints.
     pub urls: Vec<StoreUrl>,
     /// Reads go to a bucket of this zone first.
     pub zone: Option<String>,
-    /// The names of the buckets whose objects the operator has given up. A seal does without them.
-    pub abandoned_names: Vec<String>,
 }
 
 impl LogBucketSettings {
-    /// Returns `None` for an abandoned bucket.
-    fn resolve_url(&self, entry: &LogBucketEntry) -> Result<Option<StoreUrl>, String> {
+    fn resolve_url(&self, entry: &LogBucketEntry) -> Result<StoreUrl, String> {
         let recorded_url = entry.url.parse::<StoreUrl>().map_err(|error| error.to_string())?;
         let name = recorded_url.get_name();
-        let url = self.urls.iter().find(|url| url.get_name() == name).cloned();
-        Ok((!self.abandoned_names.contains(&name)).then(|| url.unwrap_or(recorded_url)))
+        Ok(self.urls.iter().find(|url| url.get_name() == name).cloned().unwrap_or(recorded_url))
     }
 }
 
@@ -61,6 +61,7 @@ pub struct LogBuckets {
     /// Those of this process's own logs. None means the main bucket.
     current_ids: Vec<LogBucketId>,
     buckets: Mutex<BTreeMap<LogBucketId, LogBucketRef>>,
+    read_only_ids: Mutex<BTreeSet<LogBucketId>>,
 }
 
 impl LogBuckets {
@@ -71,7 +72,8 @@ impl LogBuckets {
         current: &[LogBucketEntry],
     ) -> Result<Arc<Self>, String> {
         let current_ids = current.iter().map(|entry| entry.id).collect();
-        let buckets = Self { runtime, settings, current_ids, buckets: Mutex::default() };
+        let (buckets, read_only_ids) = Default::default();
+        let buckets = Self { runtime, settings, current_ids, buckets, read_only_ids };
         current.iter().try_for_each(|entry| buckets.add_bucket(entry))?;
         Ok(Arc::new(buckets))
     }
@@ -80,13 +82,9 @@ impl LogBuckets {
         if self.buckets.lock().contains_key(&entry.id) {
             return Ok(());
         }
-        let connect =
-            |url| LogBucket::connect(&self.runtime, &*self.settings.connector, entry.id, url);
-        let bucket = match self.settings.resolve_url(entry)? {
-            Some(url) => LogBucketRef::Connected(Arc::new(connect(url)?)),
-            None => LogBucketRef::Abandoned,
-        };
-        self.buckets.lock().entry(entry.id).or_insert(bucket);
+        let url = self.settings.resolve_url(entry)?;
+        let bucket = LogBucket::connect(&self.runtime, &*self.settings.connector, entry.id, url)?;
+        self.buckets.lock().entry(entry.id).or_insert(LogBucketRef::Connected(Arc::new(bucket)));
         Ok(())
     }
 
@@ -100,6 +98,15 @@ impl LogBuckets {
             _ => None,
         };
         self.current_ids.iter().filter_map(find_bucket).collect()
+    }
+
+    pub fn get_settings(&self) -> &LogBucketSettings {
+        &self.settings
+    }
+
+    /// Returns whether the bucket is known to belong to this main bucket. Only current ones show that at a start.
+    pub fn allows_deletion(&self, id: LogBucketId) -> bool {
+        !self.current_ids.is_empty() && !self.read_only_ids.lock().contains(&id)
     }
 
     pub fn get_zone(&self) -> Option<&String> {
@@ -122,11 +129,12 @@ impl LogBuckets {
         }
         let result = read_registry(store).await.map_err(|error| error.to_string());
         let result = result.and_then(|registry| {
-            let LogBucketRegistry { current, retired, abandoned_ids, .. } =
+            let LogBucketRegistry { current, retired, abandoned_ids, read_only_ids, .. } =
                 registry.map(|registry| registry.value).unwrap_or_default();
-            self.buckets
-                .lock()
-                .extend(abandoned_ids.into_iter().map(|id| (id, LogBucketRef::Abandoned)));
+            self.read_only_ids.lock().extend(read_only_ids);
+            for id in abandoned_ids {
+                self.buckets.lock().entry(id).or_insert(LogBucketRef::Abandoned);
+            }
             let mut entries = current.iter().chain(&retired).filter(|e| ids.contains(&e.id));
             entries.try_for_each(|entry| self.add_bucket(entry))
         });
@@ -146,8 +154,12 @@ impl LogBuckets {
 pub async fn read_registry(
     store: &Store,
 ) -> Result<Option<Versioned<LogBucketRegistry>>, ObjectError> {
-    match store.read_value(LOG_BUCKETS_KEY).await {
-        Err(ObjectError::Missing(_)) => Ok(None),
-        result => result.map(Some),
-    }
+    let mut registry = match store.read_value::<LogBucketRegistry>(LOG_BUCKETS_KEY).await {
+        Err(ObjectError::Missing(_)) => return Ok(None),
+        result => result?,
+    };
+    // Release 0.5.0 could add an abandoned bucket again, which then has acknowledged commits.
+    let LogBucketRegistry { current, abandoned_ids, .. } = &mut registry.value;
+    abandoned_ids.retain(|id| current.iter().all(|entry| entry.id != *id));
+    Ok(Some(registry))
 }

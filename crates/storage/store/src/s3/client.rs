@@ -84,8 +84,9 @@ impl BucketClient {
         let user_agent = concat!("flotilla/", env!("CARGO_PKG_VERSION"));
         request.headers_mut().insert(USER_AGENT, HeaderValue::from_static(user_agent));
         let result = tokio::time::timeout(timeout, self.pool.send_request(request)).await;
-        let result = result
-            .unwrap_or_else(|_| Err(StoreError::Failed(format!("timed out after {timeout:?}"))));
+        let result = result.unwrap_or_else(|_| {
+            Err(StoreError::Unanswered(format!("timed out after {timeout:?}")))
+        });
         result.inspect_err(|_| metrics::counter!("flotilla_store_errors_total").increment(1))
     }
 }

@@ -87,7 +87,10 @@ impl Connector {
             Ok(Connection { sender, driver: Some(Box::new(driver)) })
         };
         let result = tokio::time::timeout(CONNECT_TIMEOUT, opening).await;
-        result.unwrap_or_else(|_| Err(format!("no connection within {CONNECT_TIMEOUT:?}").into()))
+        result.unwrap_or_else(|_| {
+            let cause = format!("no connection within {CONNECT_TIMEOUT:?}");
+            Err(std::io::Error::new(std::io::ErrorKind::TimedOut, cause).into())
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::fmt::Display;
+use std::io;
 
 use bytes::Bytes;
 use http::{Response, StatusCode};
@@ -54,6 +55,7 @@ fn describe_status(status: StatusCode, body: &str) -> StoreError {
             StoreError::Throttled(message)
         }
         (408 | 409 | 500 | 502.., _) | (_, Some("RequestTimeout")) => StoreError::Failed(message),
+        (404, Some("NoSuchBucket")) => StoreError::BucketMissing(message),
         _ => StoreError::Misconfigured(message),
     }
 }
@@ -67,6 +69,21 @@ pub(super) fn describe_invalid_response(cause: impl Display) -> StoreError {
 
 pub(super) fn describe_transport_error(context: &str, error: &(dyn Error + 'static)) -> String {
     format!("{context}: {}", list_causes(error).last().unwrap_or(error))
+}
+
+pub(super) fn describe_connection_error(error: &(dyn Error + 'static)) -> StoreError {
+    let message = describe_transport_error("cannot connect", error);
+    // `source` skips an `io::Error` that another one wraps, as the TLS connector does.
+    let io_errors = std::iter::successors(
+        list_causes(error).find_map(<dyn Error>::downcast_ref::<io::Error>),
+        |error| error.get_ref()?.downcast_ref(),
+    );
+    match io_errors.last().map(io::Error::kind) {
+        // A proxy, a `ConnectionCheck` or the TLS handshake has refused the connection.
+        None | Some(io::ErrorKind::InvalidData) => StoreError::Misconfigured(message),
+        Some(io::ErrorKind::TimedOut) => StoreError::Unanswered(message),
+        Some(_) => StoreError::Unreachable(message),
+    }
 }
 
 pub(super) fn describe_credential_error(error: object_store::Error) -> StoreError {

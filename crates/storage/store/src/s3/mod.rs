@@ -32,6 +32,7 @@ use self::client::{BucketClient, REQUEST_TIMEOUT, create_body, format_query};
 use self::documents::{format_deletion, parse_deletion_errors, parse_listing_page};
 use self::errors::{check_status, describe_invalid_response, is_missing_key, is_rejection};
 use self::renewal::RenewingSigner;
+pub(crate) use self::settings::strip_express_suffix;
 pub use self::settings::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};
 use crate::{ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreError, StoredObject};
 

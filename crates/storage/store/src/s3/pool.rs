@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use tower::BoxError;
 
 use super::connection::{Connection, Connector, RequestBody};
-use super::errors::describe_transport_error;
+use super::errors::{describe_connection_error, describe_transport_error};
 use crate::StoreError;
 
 /// S3 closes connections that are idle for 5 s or more, which would fail the next request.
@@ -44,12 +44,12 @@ impl ConnectionPool {
     ) -> Result<Response<Bytes>, StoreError> {
         let mut connection = match self.take_idle_connection() {
             Some(connection) => connection,
-            None => Box::pin(self.wait_for_connection()).await.map_err(|error| {
-                StoreError::Misconfigured(describe_transport_error("cannot connect", &*error))
-            })?,
+            None => Box::pin(self.wait_for_connection())
+                .await
+                .map_err(|error| describe_connection_error(&*error))?,
         };
         let response = connection.send_request(request).await.map_err(|error| {
-            StoreError::Failed(describe_transport_error("the connection broke", &error))
+            StoreError::Unanswered(describe_transport_error("the connection broke", &error))
         })?;
         if connection.is_usable() {
             self.release_connection(connection);

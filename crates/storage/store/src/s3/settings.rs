@@ -141,7 +141,7 @@ fn create_backend(
     })
 }
 
-fn strip_express_suffix(bucket: &str) -> Option<&str> {
+pub(crate) fn strip_express_suffix(bucket: &str) -> Option<&str> {
     EXPRESS_SUFFIXES.iter().find_map(|suffix| bucket.strip_suffix(suffix))
 }
 

@@ -1,0 +1,175 @@
+//! Copies of the main bucket beside the original, which has log buckets, and in its place.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_checker::{OperationKind, get_database_name};
+use flotilla_format::keys::GENERATION_KEY;
+use flotilla_node::Operation;
+
+use super::script::{require_success, run_script, wait_for_condition};
+use crate::client::{Target, create_request};
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{CopyOptions, Effect, MAIN_NAME, Phase, ZONE_COUNT, format_bucket_key};
+use crate::executor::{random, sleep};
+use crate::failure::{Failure, require};
+use crate::faults::COPY_LOG_BUCKETS;
+use crate::machine::Machine;
+
+const COPY_NAME: &str = "s3://copy";
+/// Enough for a node to start, seal all logs and collect them.
+const RUN_TIME: Duration = Duration::from_secs(20);
+
+fn configure_cluster() -> ClusterConfig {
+    let mut config = ClusterConfig::new(2, 2, 4).with_zones();
+    config.node.snapshot_period = Duration::from_secs(3);
+    config
+}
+
+async fn write_large_commits(cluster: &Rc<Cluster>) -> Result<(), Failure> {
+    let writes = cluster.run_on_all_databases(Target::Any, OperationKind::LargeWrite);
+    require_success("a large write", writes.await)
+}
+
+/// Kills or drains all nodes.
+async fn stop_cluster(cluster: &Cluster) {
+    let is_killed = random::generate_bool(0.5);
+    for machine in &cluster.machines {
+        if is_killed { machine.kill() } else { machine.shut_down().await }
+    }
+}
+
+async fn create_stopped_cluster() -> Result<Rc<Cluster>, Failure> {
+    let cluster = Cluster::new(configure_cluster());
+    cluster.start_machines(2).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    write_large_commits(&cluster).await?;
+    stop_cluster(&cluster).await;
+    Ok(cluster)
+}
+
+async fn require_all_databases(cluster: &Cluster, machine: &Machine) -> Result<(), Failure> {
+    wait_for_condition("the start of the node on the copy", || machine.is_ready()).await?;
+    for name in (0..cluster.config.workload.database_count).map(get_database_name) {
+        let request = create_request(&name, Operation::BeginExport, Bytes::new());
+        let result = machine.send_request(async |node| node.execute(request).await).await;
+        require(matches!(result, Ok(Ok(_))), || format!("the copy of {name} gives {result:?}"))?;
+    }
+    Ok(())
+}
+
+fn draw_copy_options(main_name: &'static str) -> CopyOptions {
+    let log_bucket_numbers = random::choose_item(&[COPY_LOG_BUCKETS, [0, 1, 2], [0, 1, 602]]);
+    CopyOptions { main_name, log_bucket_numbers: log_bucket_numbers.into(), allows_adoption: false }
+}
+
+/// A node starts on a copy, at once or later, while the original runs.
+pub async fn run_copy_beside_running_original() -> Result<(), Failure> {
+    run_script(configure_cluster(), async |cluster| {
+        write_large_commits(cluster).await?;
+        sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(1))).await;
+        let mut options = draw_copy_options(random::choose_item(&[MAIN_NAME, COPY_NAME]));
+        options.allows_adoption = random::generate_bool(0.2);
+        let (incarnations, copy) = (cluster.list_incarnations(), cluster.create_copy_node(options));
+        sleep(random::choose_item(&[Duration::ZERO, Duration::from_secs(5)])).await;
+        copy.machine.start();
+        write_large_commits(cluster).await?;
+        sleep(RUN_TIME).await;
+        copy.require_no_foreign_write()?;
+        require(cluster.list_incarnations() == incarnations, || {
+            "the original was fenced".to_owned()
+        })
+    })
+    .await
+}
+
+/// A node starts on a copy of a stopped cluster, which starts again later. With log buckets of its own, it has all databases.
+pub async fn run_copy_of_stopped_original(main_name: &'static str) -> Result<(), Failure> {
+    let cluster = create_stopped_cluster().await?;
+    let options = draw_copy_options(main_name);
+    let has_own_buckets = options.log_bucket_numbers == COPY_LOG_BUCKETS;
+    let copy = cluster.create_copy_node(options);
+    copy.machine.start();
+    if has_own_buckets {
+        require_all_databases(&cluster, &copy.machine).await?;
+    }
+    sleep(RUN_TIME).await;
+    copy.require_no_foreign_write()?;
+    cluster.verify().await
+}
+
+pub async fn run_renamed_copy_of_stopped_original() -> Result<(), Failure> {
+    run_copy_of_stopped_original(COPY_NAME).await
+}
+
+/// The original records no generation, like release 0.5.0. A node on its copy has its own log buckets, or the original's
+/// while that one commits.
+pub async fn run_rehearsed_upgrade() -> Result<(), Failure> {
+    run_script(configure_cluster(), async |cluster| {
+        let machine_count = cluster.machines.len();
+        let renewals = cluster.intercept_store(Phase::Request, Effect::Fail, move |request| {
+            request.machine < machine_count && request.key == GENERATION_KEY
+        });
+        sleep(Duration::from_secs(1)).await;
+        for bucket in (0..ZONE_COUNT).map(Some).chain([None]) {
+            cluster.store.replace_object(&format_bucket_key(bucket, GENERATION_KEY), None);
+        }
+        write_large_commits(cluster).await?;
+        let options = draw_copy_options(random::choose_item(&[MAIN_NAME, COPY_NAME]));
+        let request_count = if options.log_bucket_numbers == COPY_LOG_BUCKETS { 1 } else { 400 };
+        let copy = cluster.create_copy_node(options);
+        copy.machine.start();
+        cluster.run_burst(Target::Any, request_count, RUN_TIME).await;
+        drop(renewals);
+        copy.require_no_foreign_write()
+    })
+    .await
+}
+
+/// A stopped cluster moves to another main bucket with its log buckets. The previous one cannot start again.
+pub async fn run_adoption_by_copy() -> Result<(), Failure> {
+    let cluster = create_stopped_cluster().await?;
+    let log_bucket_numbers = cluster.get_log_bucket_numbers();
+    let options = CopyOptions { main_name: COPY_NAME, log_bucket_numbers, allows_adoption: true };
+    let copy = cluster.create_copy_node(options).machine;
+    copy.start();
+    require_all_databases(&cluster, &copy).await?;
+    copy.kill();
+    cluster.machines[0].start();
+    sleep(RUN_TIME).await;
+    require(cluster.machines[0].get_node().is_none(), || "the original has started".to_owned())
+}
+
+/// An older copy is written over the main bucket, whose newer objects remain. No node may serve the older state.
+pub async fn run_overwritten_main_bucket() -> Result<(), Failure> {
+    let mut config = configure_cluster();
+    config.log_bucket_numbers = config.log_bucket_numbers.filter(|_| random::generate_bool(0.3));
+    run_script(config, async |cluster| {
+        cluster.write_all_databases(Target::Any).await?;
+        if random::generate_bool(0.5) {
+            stop_cluster(cluster).await;
+        } else {
+            sleep(random::choose_item(&[Duration::ZERO, RUN_TIME])).await;
+        }
+        let backup = cluster.store.copy_main_bucket();
+        cluster.start_machines(2).await?;
+        cluster.write_all_databases(Target::Any).await?;
+        sleep(random::choose_item(&[Duration::from_secs(3), RUN_TIME])).await;
+        stop_cluster(cluster).await;
+        // The last requests of killed nodes arrive.
+        sleep(2 * RUN_TIME).await;
+        let latest_objects = cluster.store.copy_main_bucket();
+        cluster.store.write_objects(None, &backup);
+        cluster.machines[0].start();
+        sleep(RUN_TIME).await;
+        if cluster.machines[0].get_node().is_some() {
+            cluster.run_on_all_databases(Target::Any, OperationKind::ReadBack).await;
+            return Err("a node has started on the older copy".to_owned().into());
+        }
+        cluster.machines[0].kill();
+        cluster.store.write_objects(None, &latest_objects);
+        Ok(())
+    })
+    .await
+}
