@@ -128,6 +128,26 @@ define_mutation_tests! {
         ExpireArchivedPacks in ArchiveUnderFaults violates P1Durability,
     recovering_revoked_tokens_is_caught:
         RecoverRevokedTokens in ArchiveUnderFaults violates P1Durability,
+    skipping_unarchived_history_is_caught:
+        SkipUnarchivedHistory in NewOwnerAfterSnapshots violates P1Durability,
+    omitting_inherited_packs_is_caught:
+        OmitInheritedPacks in NewOwnerAfterSnapshots violates P1Durability,
+    reporting_progress_past_a_gap_is_caught:
+        ReportProgressPastGap in GapWithoutBase violates P1Durability,
+    reporting_unconfirmed_progress_is_caught:
+        ReportProgressUnconfirmed in ReportOfReplacedOwner violates P1Durability,
+    archiving_no_losses_is_caught:
+        ArchiveNoLosses in ArchiveAfterRepair violates P1Durability,
+    continuing_a_diverged_archive_is_caught:
+        ContinueDivergedArchive in ArchiveAfterRestoredBucket violates P1Durability,
+    archiving_a_damaged_base_is_caught:
+        ArchiveDamagedBase in DamagedPackBeforeItsCopy violates P1Durability,
+    copying_unchecked_packs_is_caught:
+        CopyPacksUnchecked in DamageOfEachArchivedObject violates P1Durability,
+    inferring_the_end_of_the_archive_is_caught:
+        InferArchiveEnd in DamageOfEachArchivedObject violates P1Durability,
+    recovering_the_tokens_of_a_namesake_is_caught:
+        RecoverNamesakeTokens in RecoveryOfReusedName violates P1Durability,
     repairing_a_live_shard_is_caught:
         RepairLiveShard in RepairedObjects violates P1Durability,
     applying_a_snapshot_over_a_large_commit_is_caught:

@@ -102,6 +102,26 @@ pub enum Mutation {
     ArchiveBaseWithoutPacks,
     /// The archive deletes a pack once its last base does without it.
     ExpireArchivedPacks,
+    /// The archive skips the records that a snapshot has passed, although the history has them.
+    SkipUnarchivedHistory,
+    /// A new owner does not copy the packs that the chunks of earlier owners name.
+    OmitInheritedPacks,
+    /// The archive's progress passes a gap that no base has followed.
+    ReportProgressPastGap,
+    /// A replaced owner reports that the archive is complete.
+    ReportProgressUnconfirmed,
+    /// Chunks do not name the records that a repair has given up.
+    ArchiveNoLosses,
+    /// An owner continues an archive with records that the main bucket lacks.
+    ContinueDivergedArchive,
+    /// A base with a damaged pack follows an intact one.
+    ArchiveDamagedBase,
+    /// The archive and a recovery copy corrupt packs unnoticed.
+    CopyPacksUnchecked,
+    /// A recovery takes the last listed chunk for the end of the records.
+    InferArchiveEnd,
+    /// A recovery keeps the tokens that an own issuer has signed for a later database of the same name.
+    RecoverNamesakeTokens,
     /// A recovery at a time has the token settings of that time.
     RecoverRevokedTokens,
     /// A repair replaces the manifest of an owner that is not sealed.

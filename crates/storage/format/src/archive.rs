@@ -1,18 +1,34 @@
 //! The objects of an archive, and their keys. Its packs and its `cluster` object are those of the main bucket.
 
+mod pack_check;
+
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{DeletionEvent, Manifest, PackId, Sequence, ShardId, StoredFormat};
+pub use self::pack_check::find_damaged_ranges;
+use crate::keys::CLUSTER_KEY;
+use crate::{
+    DatabaseName, DeletionEvent, FormatError, LostRecords, Manifest, PackId, Sequence, ShardId,
+    StoredFormat, decode_extensible,
+};
 
 /// All keys of an archive follow it, so that no node takes an archive for a cluster.
 pub const ARCHIVE_PREFIX: &str = "archive/";
 /// In the main bucket and in its archive.
 pub const TIMELINE_KEY: &str = "timeline";
 pub const PROGRESS_PREFIX: &str = "progress/";
+/// An archive has two copies of `cluster`, without which nothing can be recovered.
+pub const CLUSTER_KEYS: [&str; 2] = [CLUSTER_KEY, "cluster-2"];
+
+/// An empty object with this key shows that the main bucket reuses the sequence numbers of the shard's archived records.
+pub fn format_divergence_key(shard: ShardId) -> String {
+    format!("{}diverged", BaseKey::format_prefix(shard))
+}
 
 /// Ties an archive to one main bucket. A recovered cluster reuses sequence numbers, and gets another one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeline {
     #[serde(with = "postcard::fixint::le")]
     pub id: u64,
@@ -38,7 +54,7 @@ pub struct ArchiveBase {
 }
 
 /// Shows that a gap after `sequence` does not affect the states up to `time_ms`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChunkEnd {
     pub sequence: Sequence,
     /// The shard had no later record at this Unix time.
@@ -50,22 +66,104 @@ impl StoredFormat for ArchiveBase {
     const VERSION: u16 = 4;
 }
 
-/// Encoded records of one shard, ascending. Those that a repair has given up are missing.
+/// What a repair has given up. Chunks that were written before it may have those records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchiveChunk(pub Vec<(Sequence, Bytes)>);
+pub struct RecordedLoss {
+    pub records: LostRecords,
+    /// The Unix time of that repair, or of a later one.
+    pub time_ms: u64,
+}
+
+impl RecordedLoss {
+    /// Returns `None` if `records` has none.
+    pub fn new(records: &LostRecords, time_ms: u64) -> Option<Self> {
+        (!records.ranges.is_empty()).then(|| Self { records: records.clone(), time_ms })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveChunk {
+    /// Encoded records of one shard, ascending. Those that a repair has given up are missing.
+    pub records: Vec<(Sequence, Bytes)>,
+    /// All that its writer knows.
+    pub losses: Vec<RecordedLoss>,
+}
 
 impl StoredFormat for ArchiveChunk {
     const KIND: [u8; 4] = *b"CHNK";
-    const VERSION: u16 = 4;
+    const VERSION: u16 = 5;
+
+    fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
+        Ok(Self { records: decode_extensible(payload)?, losses: Vec::new() })
+    }
 }
 
-/// For each shard of one node, a Unix time before which the archive has every acknowledged change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchiveProgress(pub Vec<(ShardId, u64)>);
+/// How far the archive has one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardProgress {
+    /// Up to here, it has every acknowledged change.
+    pub complete: ChunkEnd,
+    /// The same without the packs that records name. `None` in format version 4, whose `complete` has only a time.
+    pub chunks: Option<ChunkEnd>,
+}
+
+impl ShardProgress {
+    pub fn merge(&mut self, other: Self) {
+        self.complete = self.complete.max(other.complete);
+        self.chunks = self.chunks.max(other.chunks);
+    }
+}
+
+/// The progress of the shards that one node has had.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveProgress(pub BTreeMap<ShardId, ShardProgress>);
+
+impl ArchiveProgress {
+    pub fn merge(&mut self, other: Self) {
+        for (shard, progress) in other.0 {
+            self.0.entry(shard).or_default().merge(progress);
+        }
+    }
+}
 
 impl StoredFormat for ArchiveProgress {
     const KIND: [u8; 4] = *b"PROG";
-    const VERSION: u16 = 4;
+    const VERSION: u16 = 5;
+
+    fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
+        let convert_time = |(shard, time_ms)| {
+            let complete = ChunkEnd { sequence: Sequence::ZERO, time_ms };
+            (shard, ShardProgress { complete, chunks: None })
+        };
+        let times: Vec<(ShardId, u64)> = decode_extensible(payload)?;
+        Ok(Self(times.into_iter().map(convert_time).collect()))
+    }
+}
+
+/// What a recovery has found missing or damaged in one shard. Its target keeps it for a further attempt.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardProblems {
+    /// Whether any database of the shard may be absent, or at an earlier state.
+    pub has_gap: bool,
+    /// Those that are absent, at an earlier state or damaged.
+    pub incomplete_databases: BTreeSet<DatabaseName>,
+    /// They name the objects. Other objects may have replaced those.
+    pub causes: BTreeSet<String>,
+}
+
+impl ShardProblems {
+    pub fn format_key(shard: ShardId) -> String {
+        format!("recovery-problems/{shard}")
+    }
+
+    pub fn is_incomplete(&self) -> bool {
+        self.has_gap || !self.incomplete_databases.is_empty()
+    }
+}
+
+impl StoredFormat for ShardProblems {
+    const KIND: [u8; 4] = *b"RCVP";
+    const VERSION: u16 = 5;
 }
 
 /// Marks the target of a recovery until and after its end.
@@ -145,10 +243,6 @@ impl ChunkKey {
     pub fn parse_key(key: &str) -> Option<Self> {
         parse_numbers(key)
             .map(|[last, previous]| Self { previous: Sequence(previous), last: Sequence(last) })
-    }
-
-    pub fn find_contiguous_end(chunks: &[Self], sequence: Sequence) -> Sequence {
-        Self::select_contiguous(chunks, sequence).last().map_or(sequence, |chunk| chunk.last)
     }
 
     /// Returns those of the sorted `chunks` that continue after `sequence` without a gap.

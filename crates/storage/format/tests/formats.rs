@@ -582,6 +582,24 @@ fn create_manifest_with_time_reversal() -> Manifest {
     manifest
 }
 
+fn create_archive_objects()
+-> (archive::ArchiveChunk, archive::ArchiveProgress, archive::ShardProblems) {
+    use flotilla_format::archive::*;
+    let lost =
+        LostRecords { ranges: vec![(Sequence(8), Sequence(9))], last_sequence: Sequence(10) };
+    let records = vec![(Sequence(11), Bytes::from_static(b"record"))];
+    let chunk = ArchiveChunk { records, losses: vec![RecordedLoss { records: lost, time_ms: 40 }] };
+    let [complete, chunks] =
+        [10, 11].map(|number| ChunkEnd { sequence: Sequence(number), time_ms: 5 * number });
+    let progress = ShardProgress { complete, chunks: Some(chunks) };
+    let problems = ShardProblems {
+        has_gap: true,
+        incomplete_databases: ["shop".parse().unwrap()].into(),
+        causes: ["cause".to_owned()].into(),
+    };
+    (chunk, ArchiveProgress([(ShardId(5), progress)].into()), problems)
+}
+
 #[test]
 fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     use flotilla_format::archive::*;
@@ -611,12 +629,15 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
             chunk_end: ChunkEnd { sequence: Sequence(9), time_ms: 1000 },
         },
     );
-    check_golden_file(
-        "archive-chunk",
-        4,
-        ArchiveChunk(vec![(Sequence(11), Bytes::from_static(b"record"))]),
-    );
-    check_golden_file("archive-progress", 4, ArchiveProgress(vec![(ShardId(5), 50)]));
+    let records = vec![(Sequence(11), Bytes::from_static(b"record"))];
+    check_golden_file("archive-chunk", 4, ArchiveChunk { records, losses: Vec::new() });
+    let complete = ChunkEnd { sequence: Sequence::ZERO, time_ms: 50 };
+    let progress = ShardProgress { complete, chunks: None };
+    check_golden_file("archive-progress", 4, ArchiveProgress([(ShardId(5), progress)].into()));
+    let (chunk, progress, problems) = create_archive_objects();
+    check_golden_file("archive-chunk", 5, chunk);
+    check_golden_file("archive-progress", 5, progress);
+    check_golden_file("recovery-problems", 5, problems);
     check_golden_file(
         "recovery",
         4,
@@ -645,5 +666,8 @@ proptest! {
         prop_assert!(check_object(create_manifest_with_time_reversal(), offset, byte));
         prop_assert!(check_object(create_manifest_with_purge_and_revocation(), offset, byte));
         prop_assert!(check_object(create_usage_report(), offset, byte));
+        let (chunk, progress, problems) = create_archive_objects();
+        prop_assert!(check_object(chunk, offset, byte) && check_object(progress, offset, byte));
+        prop_assert!(check_object(problems, offset, byte));
     }
 }

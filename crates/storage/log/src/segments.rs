@@ -156,7 +156,6 @@ impl Log {
             timer = self.runtime.sleep(self.config.segment_period);
             self.delete_segmented_slots(&record.value);
             if deferred_count < MAX_DEFERRED_PERIOD_COUNT
-                && !self.config.has_archive
                 && !self.is_publication_due(&record.value, &published)
             {
                 deferred_count += 1;
@@ -204,13 +203,17 @@ impl Log {
         published: &mut PublishedSegments,
     ) -> bool {
         let (entries, segmented_lsn, first_slot) = {
+            // Its lock keeps the archive from looking for the entries between the two steps.
+            let mut archive_buffer = self.archive_buffer.lock();
             let mut state = self.state.lock();
             let entries = std::mem::take(&mut state.unsegmented);
-            (entries, state.batcher.get_durable_lsn(), state.batcher.get_first_pending_slot())
+            let (durable_lsn, first_slot) =
+                (state.batcher.get_durable_lsn(), state.batcher.get_first_pending_slot());
+            drop(state);
+            let new_entries = archive_buffer.select_new_entries(&entries, durable_lsn);
+            archive_buffer.add_entries(new_entries);
+            (entries, durable_lsn, first_slot)
         };
-        if self.config.has_archive {
-            self.buffer_for_archive(&entries, segmented_lsn);
-        }
         let size: usize = entries.iter().map(LogEntry::get_size).sum();
         let lsns = record.value.segmented_lsn + 1..=segmented_lsn;
         let upload = OptionFuture::from((size > 0).then(|| self.write_group(store, lsns, entries)));

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use flotilla_budget::{Charge, Kind, WriteBudget};
 use flotilla_format::{
-    DatabaseName, FormatError, InheritedLog, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
+    DatabaseName, FormatError, InheritedLog, LogEntry, LostRecords, Manifest, Payload, Record,
+    Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, get_max_record_bytes, read_record_bytes};
 use flotilla_pages::{PackSet, PageError, PageStore};
@@ -31,6 +32,14 @@ pub(crate) fn compute_buffer_bytes(entries: &[LogEntry], budget: &WriteBudget) -
     let sizes = entries.iter().map(get_max_record_bytes);
     let max_bytes = get_blob_window_bytes(budget).max(sizes.clone().max().unwrap_or(0));
     sizes.sum::<u64>().min(max_bytes)
+}
+
+impl ShardContents {
+    /// Returns whether every replay skips the next `record`: it is among `lost`, or depends on one that is.
+    pub fn is_given_up(&self, lost: &LostRecords, sequence: Sequence, record: &Record) -> bool {
+        lost.skip_from(sequence) != sequence
+            || sequence <= lost.last_sequence && self.find_conflict(record).is_some()
+    }
 }
 
 /// It fetches no page. Use it on `Pool::Background`, and discard it after an error.
@@ -180,9 +189,7 @@ impl Replica {
                     .load_databases(&self.packs, Some([record.name.clone()].into()))
                     .await?;
             }
-            if entry.sequence <= lost.last_sequence
-                && self.contents.find_conflict(&record).is_some()
-            {
+            if self.contents.is_given_up(lost, entry.sequence, &record) {
                 *self.dropped_changes.entry(record.name).or_default() += 1;
             } else {
                 let (account, replay_bytes) =

@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use crate::archive::ClaimedState;
 use crate::compaction::Compaction;
 use crate::contents::ShardContents;
 use crate::database::Database;
@@ -80,6 +81,7 @@ pub struct Shard {
     pub epoch: Epoch,
     /// The monotonic time at which this node loaded the shard.
     pub claim_time: Duration,
+    pub(crate) claimed: ClaimedState,
     pub activity: Activity,
     pub(crate) context: Arc<ShardContext>,
     pub(crate) packs: PackSet,
@@ -134,6 +136,7 @@ impl Shard {
             id,
             epoch,
             claim_time: context.runtime.get_monotonic_time(),
+            claimed: ClaimedState::new(&stored.manifest),
             activity: Activity::default(),
             context,
             packs,

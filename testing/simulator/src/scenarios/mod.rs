@@ -85,10 +85,30 @@ pub enum Scenario {
     GapAfterIdleTime,
     /// Recoveries to the times around moves and takeovers.
     ArchiveThroughNewOwners,
-    /// A recovery to a time before an outage of the archive, during which the owner was killed. It fails.
+    /// A recovery to a time before an outage of the archive, during which the owner was killed.
     TakeoverDuringArchiveOutage,
     /// All objects of the archive are deleted beside running nodes.
     EmptiedArchive,
+    /// Snapshots pass unarchived records and packs before a shard changes its owner.
+    NewOwnerAfterSnapshots,
+    /// The base that closes a gap in the archive is delayed.
+    GapWithoutBase,
+    /// A replaced owner reaches only the archive.
+    ReportOfReplacedOwner,
+    /// Commits go on in the log buckets after the loss of the main bucket.
+    ArchiveWithoutMainBucket,
+    /// A recovery brings back a database whose name another one has had.
+    RecoveryOfReusedName,
+    /// A recovery to a time after a clock that was ahead has been corrected.
+    RecoveryAfterWrongClock,
+    /// Recoveries with each archived object damaged or deleted in turn.
+    DamageOfEachArchivedObject,
+    /// A pack is damaged in the main bucket before the archive has it.
+    DamagedPackBeforeItsCopy,
+    /// A repair gives up records that the archive has.
+    ArchiveAfterRepair,
+    /// The main bucket is put back from a copy, and keeps its archive.
+    ArchiveAfterRestoredBucket,
     /// One log bucket has the only copy of a batch, and is destroyed.
     SingleBatchCopy,
     /// The same for a blob.
@@ -586,6 +606,32 @@ impl Scenario {
                 history::archive_rules::run_takeover_during_archive_outage().await
             }
             Self::EmptiedArchive => history::archive_rules::run_emptied_archive().await,
+            Self::NewOwnerAfterSnapshots => {
+                history::archive_gaps::run_new_owner_after_snapshots().await
+            }
+            Self::GapWithoutBase => history::archive_gaps::run_gap_without_base().await,
+            Self::ReportOfReplacedOwner => {
+                history::archive_gaps::run_report_of_replaced_owner().await
+            }
+            Self::ArchiveWithoutMainBucket => {
+                history::archive_gaps::run_archive_without_main_bucket().await
+            }
+            Self::RecoveryOfReusedName => {
+                history::archive_gaps::run_recovery_of_reused_name().await
+            }
+            Self::RecoveryAfterWrongClock => {
+                history::archive_gaps::run_recovery_after_wrong_clock().await
+            }
+            Self::DamageOfEachArchivedObject => {
+                history::archive_damage::run_damage_of_each_archived_object().await
+            }
+            Self::DamagedPackBeforeItsCopy => {
+                history::archive_damage::run_damaged_pack_before_its_copy().await
+            }
+            Self::ArchiveAfterRepair => history::archive_damage::run_archive_after_repair().await,
+            Self::ArchiveAfterRestoredBucket => {
+                history::archive_damage::run_archive_after_restored_bucket().await
+            }
             Self::SingleBatchCopy => {
                 zone_rules::run_single_copy(OperationKind::Write, "log/").await
             }

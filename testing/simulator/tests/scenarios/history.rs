@@ -84,7 +84,6 @@ fn moves_and_takeovers_leave_no_gap_in_the_archive() {
 }
 
 #[test]
-#[should_panic(expected = "has a gap")]
 fn takeover_during_an_archive_outage_is_no_gap_at_an_earlier_time() {
     assert_seeds_pass(Scenario::TakeoverDuringArchiveOutage, 2);
 }
@@ -92,4 +91,54 @@ fn takeover_during_an_archive_outage_is_no_gap_at_an_earlier_time() {
 #[test]
 fn emptied_archive_is_filled_again() {
     assert_seeds_pass(Scenario::EmptiedArchive, 12);
+}
+
+#[test]
+fn new_owner_archives_the_records_and_packs_that_snapshots_have_passed() {
+    assert_seeds_pass(Scenario::NewOwnerAfterSnapshots, 12);
+}
+
+#[test]
+fn progress_passes_no_gap_before_its_base() {
+    assert_seeds_pass(Scenario::GapWithoutBase, 3);
+}
+
+#[test]
+fn replaced_owner_reports_no_progress() {
+    assert_seeds_pass(Scenario::ReportOfReplacedOwner, 3);
+}
+
+#[test]
+fn archive_gets_commits_after_the_loss_of_the_main_bucket() {
+    assert_seeds_pass(Scenario::ArchiveWithoutMainBucket, 8);
+}
+
+#[test]
+fn recovery_revokes_the_issuer_tokens_of_a_reused_name() {
+    assert_seeds_pass(Scenario::RecoveryOfReusedName, 12);
+}
+
+#[test]
+fn wrong_clock_ends_no_other_database_early() {
+    assert_seeds_pass(Scenario::RecoveryAfterWrongClock, 8);
+}
+
+#[test]
+fn recovery_is_right_or_names_each_damaged_object() {
+    assert_seeds_pass(Scenario::DamageOfEachArchivedObject, 8);
+}
+
+#[test]
+fn damaged_pack_neither_stops_nor_reaches_the_archive() {
+    assert_seeds_pass(Scenario::DamagedPackBeforeItsCopy, 6);
+}
+
+#[test]
+fn recovery_skips_the_records_that_a_repair_has_given_up() {
+    assert_seeds_pass(Scenario::ArchiveAfterRepair, 16);
+}
+
+#[test]
+fn archive_is_not_continued_from_a_copy_of_the_main_bucket() {
+    assert_seeds_pass(Scenario::ArchiveAfterRestoredBucket, 8);
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use async_trait::async_trait;
 use bytes::Bytes;
-use flotilla_format::archive::TIMELINE_KEY;
+use flotilla_format::archive::{ShardProblems, TIMELINE_KEY};
 use flotilla_format::keys::{CLUSTER_KEY, MANIFEST_PREFIX, PACK_PREFIX};
 use flotilla_format::{ShardId, StoredFormat};
 use flotilla_node::Timestamp;
@@ -22,6 +22,8 @@ use flotilla_store::{
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+
+use crate::commands::exit::Failure;
 
 /// The packs that have been folded from records.
 #[derive(Default)]
@@ -43,23 +45,41 @@ pub(super) async fn open_archive(
     backends: &StoreBackends,
     time: Option<Timestamp>,
 ) -> Result<Option<Arc<Recovery>>> {
+    open_recovery(runtime, backends, time, false).await
+}
+
+/// Like `open_archive`. See `Recovery::open` for `is_final`.
+pub(super) async fn open_recovery(
+    runtime: &Runtime,
+    backends: &StoreBackends,
+    time: Option<Timestamp>,
+    is_final: bool,
+) -> Result<Option<Arc<Recovery>>> {
     let archive = Store::new(runtime.clone(), backends);
     // A single request, so that a wrong endpoint or wrong credentials are reported at once.
     match archive.try_get(TIMELINE_KEY).await {
-        Err(StoreError::NotFound) => return Ok(None),
-        result => result?,
-    };
+        Err(StoreError::NotFound) if archive.get(CLUSTER_KEY, None).await.is_none() => {
+            return Ok(None);
+        }
+        Ok(_) | Err(StoreError::NotFound) => {}
+        Err(error) => return Err(error.into()),
+    }
     let recovery =
-        Recovery::open(archive, time.map(|time| time.0)).await.map_err(describe_error)?;
+        Recovery::open(archive, time.map(|time| time.0), is_final).await.map_err(describe_error)?;
     if let Some(time) = time {
-        let end_time = recovery
-            .complete_time_ms
-            .map(Timestamp)
-            .context("the archive is not complete for any time yet")?;
-        ensure!(
-            time <= end_time,
-            "the timestamp {time} is after {end_time}, up to which the archive is complete"
-        );
+        let error = match recovery.chunk_time_ms.map(Timestamp) {
+            Some(end_time) if time <= end_time => return Ok(Some(recovery)),
+            Some(end_time) => anyhow!(
+                "the timestamp {time} is after {end_time}, up to which the archive is complete"
+            ),
+            None => anyhow!("the archive is not complete for any time yet"),
+        };
+        return Err(match recovery.problems.len() {
+            0 => error,
+            count => {
+                error.context(recovery.problems.join("; ")).context(Failure::BucketDamaged(count))
+            }
+        });
     }
     Ok(Some(recovery))
 }
@@ -72,17 +92,35 @@ pub(super) fn describe_error(error: RecoveryError) -> anyhow::Error {
                 Timestamp(start_time_ms)
             )
         }
+        RecoveryError::Object(_) | RecoveryError::NoBase(_) => {
+            anyhow::Error::from(error).context(Failure::BucketDamaged(1))
+        }
         error => error.into(),
     }
 }
 
-/// The view adds 1 to `gap_count` for each shard with a gap that is read.
+/// Returns one line for each cause, and for each effect.
+pub(super) fn describe_problems(shard: ShardId, problems: &ShardProblems) -> Vec<String> {
+    let gap = "a gap in the archive may leave any of its databases at an earlier state";
+    let names = problems.incomplete_databases.iter();
+    (problems.causes.iter().cloned())
+        .chain(problems.has_gap.then(|| gap.to_owned()))
+        .chain(
+            names.map(|name| format!("database {name} is absent, at an earlier state or damaged")),
+        )
+        .map(|line| format!("shard {shard}: {line}"))
+        .collect()
+}
+
+/// The view adds 1 to `gap_count` for each problem of `recovery`, and for each shard with problems that is read.
 pub(super) fn create_view(
     runtime: &Runtime,
     backends: &StoreBackends,
     recovery: Arc<Recovery>,
     gap_count: Arc<AtomicUsize>,
 ) -> Store {
+    recovery.problems.iter().for_each(|problem| eprintln!("warning: {problem}"));
+    gap_count.fetch_add(recovery.problems.len(), Relaxed);
     let (memory, manifests) = Default::default();
     let view = ArchiveView {
         runtime: runtime.clone(),
@@ -118,14 +156,12 @@ impl ArchiveView {
             let gap_count = self.gap_count.clone();
             let folding = async move {
                 let result = recovery.fold_shard(shard, &output).await.map_err(describe_error);
-                let recovered =
-                    result.inspect_err(|error| eprintln!("error: shard {shard}: {error}")).ok()?;
-                if recovered.has_gap {
-                    gap_count.fetch_add(1, Relaxed);
-                    eprintln!(
-                        "warning: a gap in the archive may leave shard {shard} at an earlier state"
-                    );
-                }
+                let recovered = result
+                    .inspect_err(|error| eprintln!("error: shard {shard}: {error:#}"))
+                    .ok()?;
+                let lines = describe_problems(shard, recovered.get_problems());
+                lines.iter().for_each(|line| eprintln!("warning: {line}"));
+                gap_count.fetch_add(usize::from(!lines.is_empty()), Relaxed);
                 Some(recovered.manifest.encode())
             };
             self.runtime.run_on(Pool::Background, folding).boxed().shared()

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_format::ShardId;
+use flotilla_format::{DatabaseName, ShardId};
 use flotilla_node::Timestamp;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::archive::RecoveryReport;
@@ -15,7 +15,7 @@ use flotilla_system::SystemPlatform;
 use serde::Serialize;
 
 use super::READ_TIMEOUT;
-use super::archive::{describe_error, open_archive};
+use super::archive::{describe_error, describe_problems, open_recovery};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_size, print_change};
 use crate::commands::run_until_signal;
@@ -58,10 +58,15 @@ pub struct RecoveryArguments {
 struct Summary {
     shard_count: u32,
     copied_bytes: u64,
-    /// The archive had every change that was acknowledged before it.
+    /// Apart from `problems`, the archive had every change that was acknowledged before it.
     complete_until: Option<Timestamp>,
+    /// Later deletions may be omitted.
+    deletions_until: Option<Timestamp>,
     timestamp: Option<Timestamp>,
+    /// Those with `incomplete_databases`, and those in which any database may be incomplete.
     shards_with_gaps: Vec<ShardId>,
+    incomplete_databases: Vec<DatabaseName>,
+    problems: Vec<String>,
 }
 
 #[derive(Default)]
@@ -79,6 +84,7 @@ pub fn recover_cluster(arguments: &RecoveryArguments) -> Result<()> {
         summary.shards_with_gaps.is_empty(),
         Failure::ArchiveGaps(summary.shards_with_gaps.len())
     );
+    ensure!(summary.problems.is_empty(), Failure::BucketDamaged(summary.problems.len()));
     Ok(())
 }
 
@@ -92,7 +98,7 @@ async fn run_recovery(runtime: &Runtime, arguments: &RecoveryArguments) -> Resul
     );
     let (task_runtime, checked_target) = (runtime.clone(), target.clone());
     let opening = async move {
-        open_archive(&task_runtime, &archive, timestamp).await?.context("it has no archive")
+        open_recovery(&task_runtime, &archive, timestamp, true).await?.context("it has no archive")
     };
     let recovery = runtime.run_on(Pool::Background, opening).await;
     let recovery = recovery.with_context(|| format!("cannot read {}", describe_store(from)))?;
@@ -109,14 +115,28 @@ async fn run_recovery(runtime: &Runtime, arguments: &RecoveryArguments) -> Resul
     let task = runtime.run_on(Pool::Background, async move {
         recovery.recover_cluster(&target, record_progress).await
     });
-    let RecoveryReport { complete_time_ms, shards_with_gaps } = tokio::select! {
-        result = task => result.map_err(describe_error),
-        result = print_progress(&progress, shard_count) => result,
+    let RecoveryReport { complete_time_ms, deletion_time_ms, mut problems, shard_problems } =
+        tokio::select! {
+            result = task => result.map_err(describe_error),
+            result = print_progress(&progress, shard_count) => result,
+        }
+        .with_context(context)?;
+    let (mut shards_with_gaps, mut incomplete_databases) = (Vec::new(), Vec::new());
+    for (shard, shard_problems) in shard_problems {
+        problems.extend(describe_problems(shard, &shard_problems));
+        shards_with_gaps.extend(shard_problems.is_incomplete().then_some(shard));
+        incomplete_databases.extend(shard_problems.incomplete_databases);
     }
-    .with_context(context)?;
-    let (copied_bytes, complete_until) =
-        (progress.byte_count.load(Relaxed), complete_time_ms.map(Timestamp));
-    Ok(Summary { shard_count, copied_bytes, complete_until, timestamp, shards_with_gaps })
+    Ok(Summary {
+        shard_count,
+        copied_bytes: progress.byte_count.load(Relaxed),
+        complete_until: complete_time_ms.map(Timestamp),
+        deletions_until: deletion_time_ms.map(Timestamp),
+        timestamp,
+        shards_with_gaps,
+        incomplete_databases,
+        problems,
+    })
 }
 
 /// Prints lines, which a log keeps too. It fails once the progress has stopped, since `Store` retries forever.
@@ -152,11 +172,17 @@ fn format_summary(summary: &Summary) -> String {
     });
     if let (Some(end), None) = (summary.complete_until, summary.timestamp) {
         lines.push(format!("Some later commits are restored too. `--timestamp {end}` omits them."));
+        if let Some(time) = summary.deletions_until.filter(|time| *time < end) {
+            lines.push(format!("The archive lacks packs from after {time}, so repeat the deletions after that time too."));
+        }
     }
     if let count @ 1.. = summary.shards_with_gaps.len() {
         lines.push(format!(
             "But a gap in the archive may leave {count} shards at an earlier state."
         ));
+    } else if !summary.problems.is_empty() {
+        lines.push("But the archive is damaged.".to_owned());
     }
+    lines.extend(summary.problems.iter().cloned());
     lines.join("\n")
 }

@@ -3,32 +3,35 @@
 
 mod bases;
 mod chunks;
+mod continuation;
+mod deletions;
 mod expiry;
 mod folding;
+mod packs;
 mod progress;
 mod recovery;
 mod replay;
+mod source;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_format::archive::{
-    BaseKey, ChunkEnd, ChunkKey, PROGRESS_PREFIX, TIMELINE_KEY, Timeline,
+    BaseKey, CLUSTER_KEYS, ChunkKey, TIMELINE_KEY, Timeline, format_divergence_key,
 };
-use flotilla_format::keys::{CLUSTER_KEY, format_pack_key, format_pack_prefix, parse_pack_key};
+use flotilla_format::keys::{CLUSTER_KEY, format_pack_prefix, parse_pack_key};
 use flotilla_format::{ClusterRecord, Epoch, PackId, Sequence, ShardId, StoredFormat};
 use flotilla_runtime::Pool;
 use flotilla_store::{ObjectError, PutCondition, Store};
-use futures::future::{join, join3};
+use futures::future::{join3, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
-use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::continuation::ClaimedState;
 pub use self::folding::RecoveredShard;
-use self::progress::Refills;
+use self::packs::ArchivedPacks;
+use self::progress::{ArchivingState, Refills, SharedReports};
 pub use self::recovery::{Recovery, RecoveryError, RecoveryReport};
 use crate::{OwnedShards, Shard, ShardContext};
 
@@ -75,33 +78,29 @@ pub struct Archiver {
     period: Duration,
     archives: Mutex<BTreeMap<(ShardId, Epoch), Arc<ShardArchive>>>,
     refills: Mutex<Refills>,
+    reports: SharedReports,
+    /// For the chunks of buffered records, which must not queue behind reads of a lost main bucket.
     chunk_permits: Semaphore,
+    /// For the chunks whose records are read from the logs.
+    log_read_permits: Semaphore,
     base_permits: Semaphore,
     chunk_buffer: Semaphore,
     pack_buffer: Semaphore,
 }
 
-/// What the two tasks of one shard share. Its records do not wait for the copies of its packs.
+/// What the tasks of one shard share. Its chunks wait for no pack, and the packs that they name wait for no base.
 #[derive(Default)]
 struct ShardArchive {
-    chunk_progress: Mutex<ChunkProgress>,
-    /// The time of `ChunkProgress::end` once its packs and a base have followed, or 0.
-    complete_time_ms: AtomicU64,
-}
-
-#[derive(Default)]
-struct ChunkProgress {
-    end: ChunkEnd,
-    /// `end` before the first gap that no base has followed.
-    end_before_gap: Option<ChunkEnd>,
-    /// Those that chunks name and that wait for their copy, with their sizes.
-    packs: Vec<(PackId, u64)>,
-    /// The `Refills::count` that the chunks up to `end` have seen.
-    refill_count: u64,
+    state: Mutex<ArchivingState>,
+    packs: ArchivedPacks,
+    /// Given after each round of chunks.
+    pack_signal: Notify,
+    /// Given once the packs of such a round have followed.
+    base_signal: Notify,
 }
 
 impl Archiver {
-    /// `store` is the archive. `node_name` is the same for all incarnations of a node.
+    /// `store` is the archive, whose runtime gets all tasks. `node_name` is the same for all incarnations of a node.
     pub fn start(
         context: Arc<ShardContext>,
         shards: Arc<OwnedShards>,
@@ -109,6 +108,7 @@ impl Archiver {
         segment_period: Duration,
         node_name: &str,
     ) -> Arc<Self> {
+        context.log.set_has_archive(true);
         let archiver = Arc::new(Self {
             context,
             store,
@@ -116,16 +116,15 @@ impl Archiver {
             period: segment_period * PERIODS_PER_CHUNK,
             archives: Mutex::default(),
             refills: Mutex::default(),
+            reports: SharedReports::default(),
             chunk_permits: Semaphore::new(MAX_CONCURRENT_CHUNKS),
+            log_read_permits: Semaphore::new(MAX_CONCURRENT_CHUNKS),
             base_permits: Semaphore::new(MAX_CONCURRENT_BASES),
             chunk_buffer: Semaphore::new(BUFFER_BYTES as usize),
             pack_buffer: Semaphore::new(BUFFER_BYTES as usize),
         });
-        let progress_key = format!("{PROGRESS_PREFIX}{:016x}", xxh3_64(node_name.as_bytes()));
-        archiver
-            .context
-            .runtime
-            .spawn(Pool::Background, archiver.clone().run_archive(progress_key));
+        let task = archiver.clone().run_archive(node_name.to_owned());
+        archiver.store.get_runtime().spawn(Pool::Background, task);
         archiver
     }
 
@@ -135,17 +134,11 @@ impl Archiver {
         let archives = self.archives.lock();
         let get_shard_lag = |shard: &Arc<Shard>| {
             let archive = archives.get(&(shard.id, shard.epoch));
-            let time_ms = archive.map_or(0, |archive| self.get_complete_time_ms(archive));
+            let time_ms = archive.map_or(0, |archive| self.get_progress(archive).complete.time_ms);
             Duration::from_millis(now_ms.saturating_sub(time_ms))
                 .min(self.context.runtime.get_elapsed_time(shard.claim_time))
         };
         shards.iter().map(get_shard_lag).max().unwrap_or_default()
-    }
-
-    /// Returns 0 until the shard has been copied, also after a loss of objects.
-    fn get_complete_time_ms(&self, archive: &ShardArchive) -> u64 {
-        let time_ms = archive.complete_time_ms.load(Relaxed);
-        if time_ms > self.refills.lock().loss_time_ms { time_ms } else { 0 }
     }
 
     async fn wait_for_timeline(&self) {
@@ -155,7 +148,7 @@ impl Archiver {
         }
     }
 
-    async fn run_archive(self: Arc<Self>, progress_key: String) {
+    async fn run_archive(self: Arc<Self>, node_name: String) {
         self.wait_for_timeline().await;
         let copy_periodically = async {
             loop {
@@ -163,8 +156,7 @@ impl Archiver {
                 self.context.runtime.sleep(self.period * CHUNKS_PER_CLUSTER_COPY).await;
             }
         };
-        join3(self.start_shard_tasks(), self.write_progress(&progress_key), copy_periodically)
-            .await;
+        join3(self.start_shard_tasks(), self.write_progress(&node_name), copy_periodically).await;
     }
 
     async fn start_shard_tasks(self: &Arc<Self>) {
@@ -190,64 +182,32 @@ impl Archiver {
     fn start_shard(self: &Arc<Self>, shard: Arc<Shard>) -> Arc<ShardArchive> {
         let archive = Arc::new(ShardArchive::default());
         let (archiver, task_archive) = (self.clone(), archive.clone());
-        self.context.runtime.spawn(Pool::Background, async move {
+        self.store.get_runtime().spawn(Pool::Background, async move {
             shard.stopped.run_until_cancelled(archiver.archive_shard(&shard, &task_archive)).await;
         });
         archive
     }
 
     async fn archive_shard(&self, shard: &Arc<Shard>, archive: &ShardArchive) {
-        let permit = self.chunk_permits.acquire().await;
-        let manifest = shard.get_manifest();
-        let start = BaseKey {
-            version: manifest.version,
-            checkpoint: Sequence(u64::MAX),
-            time_ms: u64::MAX,
-        };
-        let (base_prefix, start_key) =
-            (BaseKey::format_prefix(shard.id), start.format_key(shard.id));
-        let (later_bases, sequence) = join(
-            self.store.list_after(&base_prefix, &start_key),
-            self.find_archived_end(shard, archive, &manifest),
-        )
-        .await;
-        drop(permit);
-        if !later_bases.is_empty() {
-            // Unless the shard has a later owner, which archives it.
-            self.context.confirm_node_record().await;
-            return tracing::error!(
-                shard = %shard.id,
-                "the archive has a later state than the bucket, which must have been restored from a copy: use a new archive"
-            );
-        }
-        // The chunks of an earlier owner may name packs that it has not copied.
-        let inherited_packs = shard
-            .packs
-            .open_all_packs()
-            .into_iter()
-            .filter(|(id, _)| id.epoch < shard.epoch && !manifest.has_pack(*id));
-        archive.chunk_progress.lock().packs.extend(
-            inherited_packs.map(|(id, _pack)| (id, u64::from(shard.packs.get_pack_size(id)))),
-        );
-        drop(manifest);
-        let signal = Notify::new();
-        let chunks = self.write_chunks(shard, archive, sequence, &signal);
-        join3(
-            chunks,
-            self.write_bases(shard, archive, &signal),
+        let other_tasks = join3(
+            self.copy_named_packs(shard, archive),
+            self.write_bases(shard, archive),
             self.delete_expired_objects(shard.id),
-        )
-        .await;
+        );
+        select(Box::pin(self.write_chunks(shard, archive)), Box::pin(other_tasks)).await;
+        self.record_divergence(shard).await;
     }
 
     async fn copy_cluster_object(&self) {
-        let (object, copy) =
-            join(self.context.store.get(CLUSTER_KEY, None), self.store.get(CLUSTER_KEY, None))
-                .await;
-        let bytes =
-            object.map(|object| object.bytes).filter(|bytes| ClusterRecord::decode(bytes).is_ok());
-        if let Some(bytes) = bytes.filter(|bytes| copy.is_none_or(|copy| copy.bytes != bytes)) {
-            self.store.put_if(CLUSTER_KEY, bytes, PutCondition::None).await;
+        let object = self.context.store.get(CLUSTER_KEY, None).await;
+        let bytes = object.map(|object| object.bytes);
+        let Some(bytes) = bytes.filter(|bytes| ClusterRecord::decode(bytes).is_ok()) else {
+            return;
+        };
+        for key in CLUSTER_KEYS {
+            if self.store.get(key, None).await.is_none_or(|copy| copy.bytes != bytes) {
+                self.store.put_if(key, bytes.clone(), PutCondition::None).await;
+            }
         }
     }
 }
@@ -261,8 +221,17 @@ async fn list_chunks(archive: &Store, shard: ShardId, sequence: Sequence) -> Vec
 
 /// Returns the bases of `shard`, sorted.
 async fn list_bases(archive: &Store, shard: ShardId) -> Vec<BaseKey> {
+    list_bases_and_divergence(archive, shard).await.0
+}
+
+/// Also returns whether the shard has the marker of `Archiver::record_divergence`.
+async fn list_bases_and_divergence(archive: &Store, shard: ShardId) -> (Vec<BaseKey>, bool) {
     let entries = archive.list(&BaseKey::format_prefix(shard)).await;
-    entries.iter().filter_map(|entry| BaseKey::parse_key(&entry.key)).collect()
+    let divergence_key = format_divergence_key(shard);
+    (
+        entries.iter().filter_map(|entry| BaseKey::parse_key(&entry.key)).collect(),
+        entries.iter().any(|entry| entry.key == divergence_key),
+    )
 }
 
 /// Returns the packs of `shard` in `store`, with their sizes.
@@ -274,21 +243,4 @@ async fn list_packs(store: &Store, shard: ShardId) -> BTreeMap<PackId, u64> {
 /// A larger object takes the whole buffer.
 async fn reserve_bytes(buffer: &Semaphore, byte_count: u64) -> impl Send {
     buffer.acquire_many(byte_count.min(BUFFER_BYTES.into()) as u32).await
-}
-
-async fn copy_pack(
-    source: &Store,
-    target: &Store,
-    shard: ShardId,
-    (id, size): (PackId, u64),
-) -> Result<u64, ObjectError> {
-    let key = format_pack_key(shard, id);
-    let bytes = source
-        .get_sized(&key, None, size)
-        .await
-        .ok_or_else(|| ObjectError::Missing(key.clone()))?
-        .bytes;
-    let byte_count = bytes.len() as u64;
-    target.put(&key, bytes).await;
-    Ok(byte_count)
 }

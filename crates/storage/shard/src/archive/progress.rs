@@ -1,17 +1,26 @@
-//! Reports up to which time the archive is complete, and notices when it has been emptied.
+//! Reports up to which record and time the archive is complete, and notices when it has been emptied.
 
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
-use flotilla_format::archive::{ArchiveProgress, TIMELINE_KEY};
-use flotilla_format::{ShardId, StoredFormat};
-use flotilla_store::{PutCondition, PutOutcome, StoredObject};
-use futures::future::select;
+use flotilla_format::archive::{
+    ArchiveProgress, ChunkEnd, PROGRESS_PREFIX, ShardProgress, TIMELINE_KEY,
+};
+use flotilla_format::{PackId, ShardId, StoredFormat};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store};
+use futures::future::{join_all, select};
+use futures::{StreamExt, stream};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::Archiver;
+use super::{Archiver, ShardArchive};
 
-/// In a refill, each shard writes its chunks from its checkpoint on, the packs that the archive lacks, and a base.
+const MAX_CONCURRENT_REPORTS: usize = 32;
+
+/// In a refill, each shard writes the chunks and packs that the archive lacks, and a base.
 #[derive(Default)]
 pub(super) struct Refills {
     pub count: u64,
@@ -19,37 +28,133 @@ pub(super) struct Refills {
     pub loss_time_ms: u64,
 }
 
-/// A report keeps the shards that the node has had, whose next owners may not have reported yet.
-struct Report {
-    times: BTreeMap<ShardId, u64>,
-    /// Without it, a delayed write could replace a later report.
-    condition: PutCondition,
+/// The last result of `read_reports` and its monotonic time, which the shards of a takeover share.
+pub(super) type SharedReports = tokio::sync::Mutex<Option<(Duration, Arc<ArchiveProgress>)>>;
+
+/// How far the tasks of one shard are.
+#[derive(Default)]
+pub(super) struct ArchivingState {
+    /// The ends of the last rounds. They count only once the requested bases have followed.
+    pub round_ends: RoundEnds,
+    /// `RoundEnds::chunks` before the first gap that no base has followed.
+    pub end_before_gap: Option<ChunkEnd>,
+    /// Those that chunks name and that wait for their copy, with their minimum sizes.
+    pub named_packs: BTreeMap<PackId, u64>,
+    /// Requests for a base are numbered from 1.
+    pub last_request: u64,
+    pub last_gap_request: u64,
+    pub last_served_request: u64,
+    pub progress: ShardProgress,
 }
 
-impl Report {
-    fn from_object(object: Option<StoredObject>) -> Self {
-        let Some(StoredObject { bytes, version }) = object else {
-            return Self { times: BTreeMap::new(), condition: PutCondition::Absent };
-        };
-        let times = ArchiveProgress::decode(&bytes).map(|progress| progress.0).unwrap_or_default();
-        Self { times: times.into_iter().collect(), condition: PutCondition::Matches(version) }
+#[derive(Clone, Copy, Default)]
+pub(super) struct RoundEnds {
+    pub chunks: ChunkEnd,
+    pub packs: ChunkEnd,
+}
+
+impl ArchivingState {
+    /// Call it when the archived records no longer continue the last base.
+    pub fn record_gap(&mut self) {
+        self.end_before_gap.get_or_insert(self.round_ends.chunks);
+        self.last_request += 1;
+        self.last_gap_request = self.last_request;
+    }
+
+    pub fn has_open_gap(&self) -> bool {
+        self.last_served_request < self.last_gap_request
+    }
+
+    /// Call it after each change of `round_ends`.
+    pub fn advance_progress(&mut self) {
+        if !self.has_open_gap() || is_mutated(Mutation::ReportProgressPastGap) {
+            self.progress.chunks = Some(self.round_ends.chunks);
+        }
+        if self.last_served_request == self.last_request
+            || is_mutated(Mutation::ReportProgressPastGap)
+        {
+            self.progress.complete = self.round_ends.packs;
+        }
+    }
+
+    /// `request` and `ends` are from before the base's manifest was taken.
+    pub fn record_base(&mut self, request: u64, ends: RoundEnds) {
+        self.last_served_request = request;
+        self.progress.merge(ShardProgress { complete: ends.packs, chunks: Some(ends.chunks) });
+        self.advance_progress();
     }
 }
 
+/// Returns the furthest progress of each shard in all reports, and the errors of the unreadable ones.
+pub(super) async fn read_reports(archive: &Store) -> (ArchiveProgress, Vec<ObjectError>) {
+    let reads = stream::iter(archive.list(PROGRESS_PREFIX).await).map(|entry| {
+        let archive = archive.clone();
+        async move { archive.read_value::<ArchiveProgress>(&entry.key).await }
+    });
+    let (mut progress, mut errors) = (ArchiveProgress::default(), Vec::new());
+    let mut reads = reads.buffered(MAX_CONCURRENT_REPORTS);
+    while let Some(result) = reads.next().await {
+        match result {
+            Ok(report) => progress.merge(report.value),
+            Err(error) => errors.push(error),
+        }
+    }
+    (progress, errors)
+}
+
+/// The reports of one node.
+struct Reporter {
+    /// It keeps the shards that the node has had, whose next owners may not have reported yet.
+    progress: ArchiveProgress,
+    /// Reports alternate between two keys, so that the loss of one object costs only one interval. Without the
+    /// conditions, a delayed write could replace a later report.
+    objects: [(String, PutCondition); 2],
+}
+
 impl Archiver {
-    pub(super) async fn write_progress(&self, key: &str) {
-        let mut report = Report::from_object(self.store.get(key, None).await);
-        self.report_until_emptied(key, &mut report).await;
+    /// An end is zero until the shard has been copied, also after a loss of objects.
+    pub(super) fn get_progress(&self, archive: &ShardArchive) -> ShardProgress {
+        let loss_time_ms = self.refills.lock().loss_time_ms;
+        let is_valid = |end: &ChunkEnd| end.time_ms > loss_time_ms;
+        let ShardProgress { complete, chunks } = archive.state.lock().progress;
+        let complete = Some(complete).filter(is_valid).unwrap_or_default();
+        ShardProgress { complete, chunks: chunks.filter(is_valid) }
+    }
+
+    /// Returns what the shard's owners had reported at a recent time.
+    pub(super) async fn read_reported_progress(&self, shard: ShardId) -> ShardProgress {
+        let (runtime, mut shared) = (&self.context.runtime, self.reports.lock().await);
+        let reports = match &*shared {
+            Some((time, reports)) if runtime.get_elapsed_time(*time) < self.period => reports,
+            _ => {
+                let reports = Arc::new(read_reports(&self.store).await.0);
+                &shared.insert((runtime.get_monotonic_time(), reports)).1
+            }
+        };
+        reports.0.get(&shard).copied().unwrap_or_default()
+    }
+
+    pub(super) async fn write_progress(&self, node_name: &str) {
+        let key = format!("{PROGRESS_PREFIX}{:016x}", xxh3_64(node_name.as_bytes()));
+        let objects = [format!("{key}-2"), key].map(|key| (key, PutCondition::Absent));
+        let mut reporter = Reporter { progress: ArchiveProgress::default(), objects };
+        let reads = join_all(reporter.objects.iter().map(|(key, _)| self.store.get(key, None)));
+        for (index, object) in reads.await.into_iter().enumerate() {
+            let Some(object) = object else { continue };
+            reporter.progress.merge(ArchiveProgress::decode(&object.bytes).unwrap_or_default());
+            reporter.objects[index].1 = PutCondition::Matches(object.version);
+        }
+        self.report_until_emptied(&mut reporter).await;
         loop {
             tracing::error!("the archive was emptied; this node fills it again");
-            report.times.clear();
+            reporter.progress.0.clear();
             {
                 let mut refills = self.refills.lock();
                 refills.count += 1;
                 refills.loss_time_ms = self.context.get_unix_time_ms();
             }
             self.wait_for_timeline().await;
-            select(pin!(self.repeat_refills()), pin!(self.report_until_emptied(key, &mut report)))
+            select(pin!(self.repeat_refills()), pin!(self.report_until_emptied(&mut reporter)))
                 .await;
         }
     }
@@ -64,20 +169,33 @@ impl Archiver {
         pending().await
     }
 
-    async fn report_until_emptied(&self, key: &str, report: &mut Report) {
+    async fn report_until_emptied(&self, Reporter { progress, objects }: &mut Reporter) {
         loop {
             for ((shard, _), archive) in self.archives.lock().iter() {
-                let time_ms = report.times.entry(*shard).or_default();
-                *time_ms = self.get_complete_time_ms(archive).max(*time_ms);
+                // Not a maximum, which would keep the time of a clock that was ahead.
+                let ShardProgress { complete, chunks } = self.get_progress(archive);
+                let reported = progress.0.entry(*shard).or_default();
+                reported.chunks = chunks.or(reported.chunks);
+                if complete.time_ms > 0 {
+                    reported.complete = complete;
+                }
             }
-            let bytes = ArchiveProgress(report.times.clone().into_iter().collect()).encode();
-            match self.store.put_if(key, bytes, report.condition.clone()).await {
-                PutOutcome::Stored(version) => report.condition = PutCondition::Matches(version),
+            // A replaced owner takes its shards for idle, while their next owners commit.
+            if !is_mutated(Mutation::ReportProgressUnconfirmed) {
+                self.context.log.confirm_read(self.context.log.begin_read()).await;
+            }
+            objects.reverse();
+            let (key, condition) = &mut objects[0];
+            match self.store.put_if(key, progress.encode(), condition.clone()).await {
+                PutOutcome::Stored(version) => *condition = PutCondition::Matches(version),
                 PutOutcome::Superseded(None) => {
-                    report.condition = PutCondition::Absent;
+                    *condition = PutCondition::Absent;
                     return;
                 }
-                PutOutcome::Superseded(object) => *report = Report::from_object(object),
+                PutOutcome::Superseded(Some(object)) => {
+                    progress.merge(ArchiveProgress::decode(&object.bytes).unwrap_or_default());
+                    *condition = PutCondition::Matches(object.version);
+                }
             }
             self.context.runtime.sleep(self.period / 2).await;
             if self.store.get(TIMELINE_KEY, None).await.is_none() {

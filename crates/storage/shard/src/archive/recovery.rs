@@ -1,31 +1,40 @@
 //! Rebuilds a cluster from its archive in an empty prefix. It writes nothing to the archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::archive::{
-    ARCHIVE_PREFIX, ArchiveProgress, PROGRESS_PREFIX, RecoveryMarker, TIMELINE_KEY, Timeline,
+    ARCHIVE_PREFIX, ArchiveProgress, CLUSTER_KEYS, ChunkEnd, PROGRESS_PREFIX, RecoveryMarker,
+    ShardProblems, ShardProgress, TIMELINE_KEY, Timeline,
 };
-use flotilla_format::keys::{CLUSTER_KEY, MANIFEST_PREFIX, NODE_PREFIX, format_manifest_key};
-use flotilla_format::{ClusterRecord, ShardId};
-use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore};
+use flotilla_format::keys::{
+    CLUSTER_KEY, MANIFEST_PREFIX, NODE_PREFIX, format_manifest_key, format_pack_key,
+};
+use flotilla_format::{ClusterRecord, PackId, ShardId, StoredFormat};
+use flotilla_pages::{CacheConfig, NoCacheDevice, PageStore};
 use flotilla_runtime::Pool;
 use flotilla_store::{ObjectError, PutCondition, Store, TrafficClass, decode_object};
+use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use super::{RecoveredShard, copy_pack, list_packs};
+use super::packs::{PackDamage, read_pack};
+use super::progress::read_reports;
+use super::{RecoveredShard, list_packs};
 
 const MAX_CONCURRENT_SHARDS: usize = 32;
 /// Each has up to about 12 MiB.
 const MAX_CONCURRENT_PACKS: usize = 64;
+/// Packs that are further behind their chunks, as after the loss of the main bucket, no longer hold back the time up to
+/// which a recovery is complete. It names the databases that lack one instead.
+const MAX_PACK_DELAY_MS: u64 = 10_000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     #[error(transparent)]
-    Page(#[from] PageError),
-    #[error("the archive has no base of shard {0} yet")]
+    Object(#[from] ObjectError),
+    #[error("the archive has no usable object in bases/{0}/")]
     NoBase(ShardId),
     #[error("the time is before the start of the archive")]
     TooEarly { start_time_ms: u64 },
@@ -35,18 +44,15 @@ pub enum RecoveryError {
     OtherRecovery,
 }
 
-impl From<ObjectError> for RecoveryError {
-    fn from(error: ObjectError) -> Self {
-        Self::Page(error.into())
-    }
-}
-
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct RecoveryReport {
-    /// The cluster has every revocation and deletion that was acknowledged before this Unix time.
+    /// Apart from `shard_problems`, the cluster has every change that was acknowledged before this Unix time.
     pub complete_time_ms: Option<u64>,
-    /// The shards of this attempt that have a state from before the requested time.
-    pub shards_with_gaps: Vec<ShardId>,
+    /// The same for deletions, which a recovery omits while a fork may lack its packs.
+    pub deletion_time_ms: Option<u64>,
+    /// See `Recovery::problems`.
+    pub problems: Vec<String>,
+    pub shard_problems: BTreeMap<ShardId, ShardProblems>,
 }
 
 /// An archive that is open for reading. Use it on `Pool::Background`.
@@ -55,8 +61,16 @@ pub struct Recovery {
     /// The `cluster` object.
     pub cluster_bytes: Bytes,
     /// The archive has every change that was acknowledged before this Unix time. `None` until each shard has reported.
+    pub(super) pack_time_ms: Option<u64>,
+    /// The same for the records alone, which may name packs that it lacks.
+    pub chunk_time_ms: Option<u64>,
+    /// The one of these two that the recovery promises.
     pub complete_time_ms: Option<u64>,
+    pub(super) uses_chunk_time: bool,
+    /// The missing and damaged objects that belong to no shard.
+    pub problems: Vec<String>,
     timeline: Timeline,
+    pub(super) progress: ArchiveProgress,
     pub(super) time_ms: Option<u64>,
     pub(super) archive: Store,
     pub(super) page_store: Arc<PageStore>,
@@ -64,40 +78,53 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Selects the state at the Unix time `time_ms`, or the latest one.
-    pub async fn open(archive: Store, time_ms: Option<u64>) -> Result<Arc<Self>, RecoveryError> {
+    /// Selects the state at the Unix time `time_ms`, or the latest one. With `is_final`, packs that are far behind
+    /// their chunks count as missing, and otherwise as being copied.
+    pub async fn open(
+        archive: Store,
+        time_ms: Option<u64>,
+        is_final: bool,
+    ) -> Result<Arc<Self>, RecoveryError> {
+        let mut errors = Vec::new();
+        let timeline = archive.read_value(TIMELINE_KEY).await.map(|timeline| timeline.value);
         let timeline @ Timeline { start_time_ms, .. } =
-            archive.read_value(TIMELINE_KEY).await?.value;
+            timeline.map_err(|error| errors.push(error)).unwrap_or_default();
         if time_ms.is_some_and(|time_ms| time_ms < start_time_ms) {
             return Err(RecoveryError::TooEarly { start_time_ms });
         }
-        let cluster = archive
-            .get(CLUSTER_KEY, None)
-            .await
-            .ok_or_else(|| ObjectError::Missing(CLUSTER_KEY.to_owned()))?;
-        let shard_count = decode_object::<ClusterRecord>(CLUSTER_KEY, &cluster.bytes)?.shard_count;
-        let mut times = BTreeMap::<ShardId, u64>::new();
-        let reads = stream::iter(archive.list(PROGRESS_PREFIX).await).map(|entry| {
-            let archive = archive.clone();
-            async move { archive.read_value::<ArchiveProgress>(&entry.key).await }
-        });
-        // An unreadable report only makes the time earlier.
-        for report in
-            reads.buffered(MAX_CONCURRENT_SHARDS).collect::<Vec<_>>().await.into_iter().flatten()
-        {
-            for (shard, time_ms) in report.value.0 {
-                let latest_ms = times.entry(shard).or_default();
-                *latest_ms = time_ms.max(*latest_ms);
+        let (shard_count, cluster_bytes) = read_cluster(&archive, &mut errors).await?;
+        let (progress, report_errors) = read_reports(&archive).await;
+        let find_min_time = |get_end: fn(&ShardProgress) -> ChunkEnd| {
+            let ends = (0..shard_count).map(|shard| progress.0.get(&ShardId(shard)).map(get_end));
+            ends.map(|end| end.unwrap_or_default().time_ms).min().filter(|time_ms| *time_ms > 0)
+        };
+        let pack_time_ms = find_min_time(|progress| progress.complete);
+        let chunk_time_ms = find_min_time(|progress| progress.chunks.unwrap_or(progress.complete));
+        let uses_chunk_time = match time_ms {
+            Some(_) => time_ms > pack_time_ms,
+            None => {
+                is_final && chunk_time_ms > pack_time_ms.map(|time_ms| time_ms + MAX_PACK_DELAY_MS)
             }
+        };
+        let complete_time_ms = if uses_chunk_time { chunk_time_ms } else { pack_time_ms };
+        let mut problems =
+            Vec::from_iter(errors.iter().chain(&report_errors).map(ToString::to_string));
+        if complete_time_ms.is_none() {
+            problems.push(format!(
+                "some shards are in no object of {PROGRESS_PREFIX}, so any change may be missing"
+            ));
         }
-        let shard_times = (0..shard_count)
-            .map(|shard| times.get(&ShardId(shard)).copied().filter(|time_ms| *time_ms > 0));
         let cache_config = CacheConfig { memory_bytes: 64 << 20, disk_bytes: 0 };
         Ok(Arc::new(Self {
             shard_count,
-            cluster_bytes: cluster.bytes,
-            complete_time_ms: shard_times.min().flatten(),
+            cluster_bytes,
+            pack_time_ms,
+            chunk_time_ms,
+            complete_time_ms,
+            uses_chunk_time,
+            problems,
             timeline,
+            progress,
             time_ms,
             page_store: PageStore::new(archive.clone(), Arc::new(NoCacheDevice), cache_config),
             archive,
@@ -113,7 +140,12 @@ impl Recovery {
         record_progress: impl Fn(u64, u64) + Clone + Send + Sync + 'static,
     ) -> Result<RecoveryReport, RecoveryError> {
         let complete_time_ms = self.mark_target(target).await?.complete_time_ms;
-        let mut report = RecoveryReport { complete_time_ms, ..RecoveryReport::default() };
+        let mut report = RecoveryReport {
+            complete_time_ms,
+            deletion_time_ms: complete_time_ms.min(self.pack_time_ms.or(complete_time_ms)),
+            problems: self.problems.clone(),
+            shard_problems: BTreeMap::new(),
+        };
         let manifests = target.list(MANIFEST_PREFIX).await;
         let has_manifest = |shard: &ShardId| {
             manifests.binary_search_by(|entry| entry.key.cmp(&format_manifest_key(*shard))).is_ok()
@@ -123,22 +155,31 @@ impl Recovery {
             let (recovery, target, record_progress) =
                 (self.clone(), target.clone(), record_progress.clone());
             let task = async move {
-                let has_gap = match is_recovered {
-                    true => recovery.replay_shard(shard).await.map(|(.., has_gap)| has_gap)?,
-                    false => {
-                        recovery.recover_shard(shard, &target, record_progress.clone()).await?
-                    }
+                let result = match is_recovered {
+                    true => read_problems(&target, shard).await.map(Option::unwrap_or_default),
+                    false => recovery.recover_shard(shard, &target, record_progress.clone()).await,
                 };
                 record_progress(1, 0);
-                Ok((shard, has_gap))
+                Ok((shard, result))
             };
             self.archive
                 .get_runtime()
                 .run_until_dropped::<Result<_, RecoveryError>>(Pool::Background, task)
         });
-        let mut recoveries = recoveries.buffer_unordered(MAX_CONCURRENT_SHARDS);
-        while let Some((shard, has_gap)) = recoveries.try_next().await? {
-            report.shards_with_gaps.extend(has_gap.then_some(shard));
+        let (mut recoveries, mut errors) =
+            (recoveries.buffer_unordered(MAX_CONCURRENT_SHARDS), Vec::new());
+        while let Some((shard, result)) = recoveries.try_next().await? {
+            let problems = result.unwrap_or_else(|error| {
+                let problems = describe_lost_shard(shard, &error);
+                errors.push(error);
+                problems
+            });
+            report
+                .shard_problems
+                .extend((!problems.causes.is_empty()).then_some((shard, problems)));
+        }
+        if errors.len() == self.shard_count as usize {
+            return Err(errors.remove(0));
         }
         target.put_if(CLUSTER_KEY, self.cluster_bytes.clone(), PutCondition::Absent).await;
         Ok(report)
@@ -161,32 +202,130 @@ impl Recovery {
             .ok_or(RecoveryError::OtherRecovery)
     }
 
-    /// Returns whether the shard has a gap.
+    /// After an error, `target` has no manifest of the shard, so that no node takes it for empty.
     async fn recover_shard(
         &self,
         shard: ShardId,
         target: &Store,
         record_progress: impl Fn(u64, u64),
-    ) -> Result<bool, RecoveryError> {
-        let (recovered, copied_packs) =
-            futures::join!(self.fold_shard(shard, target), list_packs(target, shard));
-        let RecoveredShard { manifest, mut archived_packs, has_gap } = recovered?;
-        archived_packs.retain(|(id, _)| !copied_packs.contains_key(id));
+    ) -> Result<ShardProblems, RecoveryError> {
+        let (recovered, copied_packs, earlier_problems) = futures::join!(
+            self.fold_shard(shard, target),
+            list_packs(target, shard),
+            read_problems(target, shard)
+        );
+        let (mut recovered, has_earlier_problems) =
+            (recovered?, !matches!(earlier_problems, Ok(None)));
+        // An earlier attempt may have copied a damaged pack.
+        let mut intact_packs =
+            BTreeSet::from_iter(copied_packs.into_keys().filter(|_| !has_earlier_problems));
+        let damage = self
+            .copy_packs(shard, &mut recovered, target, &mut intact_packs, &record_progress)
+            .await;
+        // The chunks after an earlier base have the pages of a snapshot's pack.
+        if !damage.is_empty()
+            && recovered.get_problems().is_incomplete()
+            && let Ok(mut other) =
+                self.fold_without_packs(shard, target, &damage.keys().copied().collect()).await
+            && !other.get_problems().is_incomplete()
+        {
+            self.copy_packs(shard, &mut other, target, &mut intact_packs, &record_progress).await;
+            other.add_causes(damage.values().map(|damage| damage.error.to_string()));
+            if !other.get_problems().is_incomplete() {
+                recovered = other;
+            }
+        }
+        let problems = recovered.get_problems().clone();
+        if has_earlier_problems || !problems.causes.is_empty() {
+            target
+                .put_if(&ShardProblems::format_key(shard), problems.encode(), PutCondition::None)
+                .await;
+        }
+        target.swap_value(&format_manifest_key(shard), None, recovered.manifest).await?;
+        Ok(problems)
+    }
+
+    /// Copies the archived packs of `recovered` that are not among `intact_packs`, and reports and returns their damage.
+    async fn copy_packs(
+        &self,
+        shard: ShardId,
+        recovered: &mut RecoveredShard,
+        target: &Store,
+        intact_packs: &mut BTreeSet<PackId>,
+        record_progress: &impl Fn(u64, u64),
+    ) -> BTreeMap<PackId, PackDamage> {
+        let mut packs = recovered.list_archived_packs();
+        packs.retain(|(id, _)| intact_packs.insert(*id));
         // No client shares the link, so these are the classes without a download window and without a pace.
         let (source, output) = (
             &self.archive.with_class(TrafficClass::Compaction),
             &target.with_class(TrafficClass::Recovery),
         );
-        let record_progress = &record_progress;
-        stream::iter(archived_packs.into_iter().map(Ok))
-            .try_for_each_concurrent(MAX_CONCURRENT_PACKS, |pack| async move {
-                let _permit = self.pack_permits.acquire().await;
-                copy_pack(source, output, shard, pack)
-                    .await
-                    .map(|byte_count| record_progress(0, byte_count))
-            })
-            .await?;
-        target.swap_value(&format_manifest_key(shard), None, manifest).await?;
-        Ok(has_gap)
+        let copies = stream::iter(packs).map(|(id, size)| async move {
+            let _permit = self.pack_permits.acquire().await;
+            let (bytes, damage) = read_pack(source, shard, (id, size)).await;
+            if damage.is_some() {
+                let (key, problems) = (ShardProblems::format_key(shard), ShardProblems::default());
+                output.put_if(&key, problems.encode(), PutCondition::Absent).await;
+            }
+            if let Some(bytes) = bytes {
+                let byte_count = bytes.len() as u64;
+                output.put(&format_pack_key(shard, id), bytes).await;
+                record_progress(0, byte_count);
+            }
+            Some((id, damage?))
+        });
+        let damage: BTreeMap<_, _> =
+            copies.buffer_unordered(MAX_CONCURRENT_PACKS).filter_map(ready).collect().await;
+        intact_packs.retain(|id| !damage.contains_key(id));
+        recovered.report_damage(&damage).await;
+        damage
     }
+}
+
+/// Returns the shard count and the bytes of the first intact copy, and adds the errors of the others to `errors`.
+async fn read_cluster(
+    archive: &Store,
+    errors: &mut Vec<ObjectError>,
+) -> Result<(u32, Bytes), ObjectError> {
+    let mut first_error = None;
+    for key in CLUSTER_KEYS {
+        let object =
+            archive.get(key, None).await.ok_or_else(|| ObjectError::Missing(key.to_owned()));
+        let result = object.and_then(|object| {
+            Ok((decode_object::<ClusterRecord>(key, &object.bytes)?.shard_count, object.bytes))
+        });
+        match result {
+            Ok(cluster) => {
+                errors.extend(first_error);
+                return Ok(cluster);
+            }
+            Err(error) => first_error = first_error.or(Some(error)),
+        }
+    }
+    Err(first_error.expect("`CLUSTER_KEYS` is not empty"))
+}
+
+/// Returns what an earlier attempt has stored.
+async fn read_problems(
+    target: &Store,
+    shard: ShardId,
+) -> Result<Option<ShardProblems>, RecoveryError> {
+    match target.read_value(&ShardProblems::format_key(shard)).await {
+        Err(ObjectError::Missing(_)) => Ok(None),
+        result => Ok(Some(result?.value)),
+    }
+}
+
+fn describe_lost_shard(shard: ShardId, error: &RecoveryError) -> ShardProblems {
+    let error = match error {
+        RecoveryError::TooEarly { .. } => {
+            format!("{} from before the time", RecoveryError::NoBase(shard))
+        }
+        error => error.to_string(),
+    };
+    let cause = format!(
+        "{error}; its databases are not restored, and are unavailable until `flotilla repair --yes --reset-shard {shard}` gives them up"
+    );
+    ShardProblems { has_gap: true, causes: [cause].into(), ..ShardProblems::default() }
 }

@@ -196,7 +196,7 @@ impl ShardContents {
         self.load_blocks(packs, indexes.collect(), |name| range.contains(name)).await
     }
 
-    async fn load_blocks(
+    pub async fn load_blocks(
         &mut self,
         packs: &PackSet,
         indexes: Vec<usize>,

@@ -1,22 +1,17 @@
 //! Recoveries of a whole cluster from its archive.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::get_database_name;
-use flotilla_format::archive::{BaseKey, TIMELINE_KEY};
-use flotilla_format::keys::CLUSTER_KEY;
-use flotilla_format::{DatabaseName, DatabaseSettings, ShardId};
+use flotilla_format::{DatabaseSettings, ShardId};
 use flotilla_node::{Operation, Timestamp};
-use flotilla_pages::PageError;
 use flotilla_shard::archive::{Recovery, RecoveryError, RecoveryReport};
 use flotilla_shard::inspect::BucketReader;
-use flotilla_store::{ObjectError, Store};
+use flotilla_store::Store;
 use futures::future::{join, join_all};
-use parking_lot::Mutex;
 
 use super::client::retry_transient;
 use super::timeline::Timeline;
@@ -25,9 +20,7 @@ use super::{
     MINUTE, change_under_faults, create_timelines, draw_history_config, get_timestamp, update_rows,
 };
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
-use crate::environment::{
-    ARCHIVE_BUCKET, Effect, Method, Phase, format_bucket_key, get_true_unix_time,
-};
+use crate::environment::{ARCHIVE_BUCKET, Effect, Phase, format_bucket_key, get_true_unix_time};
 use crate::executor::{self, ProcessId, random, run_with_timeout, sleep};
 use crate::failure::{Failure, require};
 use crate::machine::Machine;
@@ -55,7 +48,7 @@ fn connect_bucket(cluster: &Cluster, tool_store: &Store, bucket: usize) -> Store
 pub(super) async fn read_complete_time(cluster: &Rc<Cluster>) -> Option<Timestamp> {
     let tool_cluster = cluster.clone();
     let read = async move |store: Store| {
-        Recovery::open(connect_bucket(&tool_cluster, &store, ARCHIVE_BUCKET), None).await
+        Recovery::open(connect_bucket(&tool_cluster, &store, ARCHIVE_BUCKET), None, false).await
     };
     cluster.run_store_tool(read).await.ok()?.complete_time_ms.map(Timestamp)
 }
@@ -96,7 +89,7 @@ pub(super) async fn recover_cluster(
             bucket.map_or(store.clone(), |bucket| connect_bucket(&tool_cluster, &store, bucket));
         let archive = connect_bucket(&tool_cluster, &store, ARCHIVE_BUCKET);
         let attempt = async || {
-            Recovery::open(archive.clone(), time.map(|time| time.0))
+            Recovery::open(archive.clone(), time.map(|time| time.0), true)
                 .await?
                 .recover_cluster(&target, |_, _| ())
                 .await
@@ -105,14 +98,17 @@ pub(super) async fn recover_cluster(
             run_with_timeout(random::generate_log_uniform_duration(8..512), attempt()).await;
         }
         let report = attempt().await?;
-        let (reader, mut databases) = (BucketReader::open(target).await?, Databases::new());
+        let (reader, mut databases) =
+            (BucketReader::open(target).await.expect("the recovery has ended"), Databases::new());
         for shard in (0..reader.shard_count).map(ShardId) {
-            for (name, database) in reader.read_shard(shard).await? {
+            // The checks find the absence of an unreadable database, unless the report names it.
+            for (name, database) in reader.read_shard(shard).await.unwrap_or_default() {
                 let file = match database.version.page_count {
-                    0 => Vec::new(),
-                    _ => reader.read_region(&database.version, 0).await?,
+                    0 => Ok(Vec::new()),
+                    _ => reader.read_region(&database.version, 0).await,
                 };
-                databases.insert(name.to_string(), (database.metadata.settings, file.into()));
+                let settings = database.metadata.settings;
+                databases.extend(file.map(|file| (name.to_string(), (settings, file.into()))));
             }
         }
         Ok((report, databases))
@@ -139,8 +135,8 @@ pub(super) async fn destroy_main_bucket(cluster: &Cluster) {
     (log_buckets.has_archive, log_buckets.configured_numbers) = (false, None);
 }
 
-/// The random faults hit the archive too. Drills at random times then equal the record of that moment. At the end, the
-/// main bucket is lost after the archive has caught up, and the recovered cluster must have every commit.
+/// The random faults hit the archive too, but none lasts long enough for a gap. Drills at random times then equal the
+/// record of that moment. At the end, the main bucket is lost after the archive has caught up, and the recovered cluster must have every commit.
 pub async fn run_archive_under_faults() -> Result<(), Failure> {
     let has_zones = random::generate_bool(0.3);
     let cluster =
@@ -158,7 +154,7 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
     let (timelines, drills) = join(change_under_faults(cluster, has_zones), join_all(drills)).await;
     let timelines = timelines?;
     for recovered in drills.into_iter().filter_map(Result::transpose) {
-        check_live_drill(cluster, &timelines, recovered?)?;
+        check_live_drill(&timelines, recovered?)?;
     }
     cluster.wait_for_pending_operations().await;
     let revocation = Operation::Configure {
@@ -174,37 +170,30 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
     for index in 0..TIMED_DRILL_COUNT {
         let time = timelines[0].draw_time();
         let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1 + index), Some(time)).await;
+        let is_expired = timelines[0].is_expired(time, get_true_unix_time());
         let (report, databases) = match result {
-            // An archive begins with the first base of each shard, which a fault can delay.
-            Err(RecoveryError::TooEarly { .. })
-                if !timelines[0].is_expired(time, get_true_unix_time()) =>
-            {
-                count_event("archive.before_first_base");
-                continue;
-            }
-            Err(_) if timelines[0].is_expired(time, get_true_unix_time()) => continue,
+            Err(RecoveryError::TooEarly { .. }) if is_expired => continue,
             result => result.map_err(|error| format!("the recovery at {time} failed: {error}"))?,
         };
+        // A history this short can expire before its records are archived.
+        let is_short = cluster.config.node.history_retention < MINUTE / 2;
+        if (is_expired || is_short) && !report.shard_problems.is_empty() {
+            continue;
+        }
+        require_no_problems(&report)?;
+        count_event("archive.exact");
         let database = databases.get(&timelines[0].client.name);
         if is_revoked && database.is_some_and(|(settings, _)| settings.token_generation == 0) {
             return Err(format!("the recovery at {time} has revoked tokens"));
         }
-        // After a gap, any earlier state is allowed.
-        let get_start_time = |name: &str| {
-            let has_gap = has_gap(cluster, &report, name);
-            count_event(if has_gap { "archive.gap" } else { "archive.exact" });
-            if has_gap { Timestamp(0) } else { time }
-        };
         for timeline in &timelines {
             let file = databases.get(&timeline.client.name).map(|(_, file)| file);
-            timeline.check_recovered_file(file, get_start_time(&timeline.client.name), time)?;
+            timeline.check_recovered_file(file, time, time)?;
         }
         for database in list_permanent_databases(cluster) {
             let name = get_database_name(database);
-            if get_start_time(&name) == time {
-                let (_, file) = databases.get(&name).ok_or(format!("the recovery lacks {name}"))?;
-                check_workload_file(cluster, database, file, time..=time).await?;
-            }
+            let (_, file) = databases.get(&name).ok_or(format!("the recovery lacks {name}"))?;
+            check_workload_file(cluster, database, file, time..=time).await?;
         }
     }
     let end_time = get_timestamp();
@@ -214,57 +203,36 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
     check_recovery(cluster, &timelines, end_time).await
 }
 
-fn has_gap(cluster: &Cluster, report: &RecoveryReport, name: &str) -> bool {
-    let name: DatabaseName = name.parse().expect("it is valid");
-    report.shards_with_gaps.contains(&name.get_shard(cluster.config.shard_count))
+pub(super) fn require_no_problems(report: &RecoveryReport) -> Result<(), String> {
+    (report.problems.is_empty() && report.shard_problems.is_empty())
+        .then_some(())
+        .ok_or_else(|| format!("the recovery has a gap or damage: {report:?}"))
 }
 
-/// Returns `None` if the archive lacks its first objects, or if one has expired during the drill.
+/// Returns `None` if the archive is not complete for any time yet.
 async fn run_live_drill(
     cluster: &Rc<Cluster>,
     bucket: usize,
 ) -> Result<Option<(RecoveryReport, Databases)>, String> {
-    let prefix = format_bucket_key(Some(ARCHIVE_BUCKET), "");
-    let objects = cluster.store.list_objects(&prefix).into_iter();
-    let keys = BTreeSet::from_iter(objects.map(|object| object.key[prefix.len()..].to_owned()));
-    let keys = Arc::new(Mutex::new(keys));
-    let written_keys = keys.clone();
-    let _observer = cluster.observe_store(move |request| {
-        (request.bucket, request.method) == (Some(ARCHIVE_BUCKET), Method::Put)
-            && written_keys.lock().insert(request.key.clone())
-    });
-    let error = match recover_cluster(cluster, Some(bucket), None).await {
-        Ok(recovered) => return Ok(Some(recovered)),
-        Err(error) => error,
-    };
-    // Only such a base lets anything expire. It may have arrived late, during the drill.
-    let expiry_time = get_true_unix_time().saturating_sub(cluster.config.node.history_retention);
-    let mut bases = Vec::from_iter(keys.lock().iter().filter_map(|key| BaseKey::parse_key(key)));
-    bases.retain(|base| Duration::from_millis(base.time_ms) <= expiry_time);
-    match &error {
-        RecoveryError::NoBase(_) => Ok(None),
-        RecoveryError::Page(PageError::Object(ObjectError::Missing(key)))
-            if [TIMELINE_KEY, CLUSTER_KEY].contains(&key.as_str())
-                || !bases.is_empty() && keys.lock().contains(key) =>
-        {
-            Ok(None)
-        }
-        _ => Err(format!("a drill failed: {error}")),
+    if read_complete_time(cluster).await.is_none() {
+        count_event("archive.early_drill");
+        return Ok(None);
     }
+    let result = recover_cluster(cluster, Some(bucket), None).await;
+    result.map(Some).map_err(|error| format!("a drill failed: {error}"))
 }
 
 /// Requires that a recovery of the latest state, during the faults, has every change before its complete time.
 fn check_live_drill(
-    cluster: &Cluster,
     timelines: &[Timeline<'_>],
     (report, databases): (RecoveryReport, Databases),
 ) -> Result<(), String> {
+    require_no_problems(&report)?;
+    count_event("archive.live_drill");
+    let start_time = Timestamp(report.complete_time_ms.unwrap_or(u64::MAX));
     timelines.iter().try_for_each(|timeline| {
-        let name = &timeline.client.name;
-        let time_ms = report.complete_time_ms.filter(|_| !has_gap(cluster, &report, name));
-        count_event(if time_ms.is_some() { "archive.live_drill" } else { "archive.early_drill" });
-        let file = databases.get(name).map(|(_, file)| file);
-        timeline.check_recovered_file(file, Timestamp(time_ms.unwrap_or(0)), Timestamp(u64::MAX))
+        let file = databases.get(&timeline.client.name).map(|(_, file)| file);
+        timeline.check_recovered_file(file, start_time, Timestamp(u64::MAX))
     })
 }
 
@@ -274,9 +242,10 @@ pub(super) async fn check_recovery(
     timelines: &[Timeline<'_>],
     start_time: Timestamp,
 ) -> Result<(), String> {
-    let (_, databases) = recover_cluster(cluster, None, None)
+    let (report, databases) = recover_cluster(cluster, None, None)
         .await
         .map_err(|error| format!("the recovery failed: {error}"))?;
+    require_no_problems(&report)?;
     timelines.iter().try_for_each(|timeline| {
         let file = databases.get(&timeline.client.name).map(|(_, file)| file);
         timeline.check_recovered_file(file, start_time, Timestamp(u64::MAX))

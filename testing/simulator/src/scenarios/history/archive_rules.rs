@@ -8,31 +8,31 @@ use futures::future::join;
 
 use super::archive::{
     check_recovery, destroy_main_bucket, read_complete_time, recover_cluster,
-    require_complete_time, wait_until_archived,
+    require_complete_time, require_no_problems, wait_until_archived,
 };
 use super::timeline::Timeline;
 use super::{MINUTE, create_timelines, get_timestamp, update_rows};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{ARCHIVE_BUCKET, Effect, Interception, Method, Phase, format_bucket_key};
 use crate::executor::{random, sleep};
-use crate::failure::{Failure, require};
+use crate::failure::Failure;
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
-fn configure_cluster(machine_count: usize, shard_count: u32) -> ClusterConfig {
+pub(super) fn configure_cluster(machine_count: usize, shard_count: u32) -> ClusterConfig {
     let mut config =
         ClusterConfig { has_archive: true, ..ClusterConfig::new(machine_count, shard_count, 1) };
     config.node.history_retention = 24 * 60 * MINUTE;
     config
 }
 
-async fn start_cluster(config: ClusterConfig) -> Result<Rc<Cluster>, Failure> {
+pub(super) async fn start_cluster(config: ClusterConfig) -> Result<Rc<Cluster>, Failure> {
     let cluster = Cluster::new(config);
     cluster.start_machines(cluster.machines.len()).await?;
     Ok(cluster)
 }
 
-fn hold_uploads(cluster: &Cluster, prefix: &'static str) -> Interception {
+pub(super) fn hold_uploads(cluster: &Cluster, prefix: &'static str) -> Interception {
     cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
         request.bucket == Some(ARCHIVE_BUCKET) && request.is_request_for(Method::Put, prefix)
     })
@@ -124,7 +124,7 @@ pub async fn run_archive_through_new_owners() -> Result<(), Failure> {
     Ok(())
 }
 
-/// The shard gets another owner during a long outage of the archive. The gap should be none for an earlier time.
+/// The shard gets another owner during a long outage of the archive. The gap is none for an earlier time.
 pub async fn run_takeover_during_archive_outage() -> Result<(), Failure> {
     let cluster = &start_cluster(configure_cluster(2, 1)).await?;
     let timelines = create_timelines(cluster, 1).await?;
@@ -139,7 +139,7 @@ pub async fn run_takeover_during_archive_outage() -> Result<(), Failure> {
     require_exact_recovery(cluster, ARCHIVE_BUCKET + 1, &timelines[0], time).await
 }
 
-async fn require_exact_recovery(
+pub(super) async fn require_exact_recovery(
     cluster: &Rc<Cluster>,
     bucket: usize,
     timeline: &Timeline<'_>,
@@ -150,8 +150,8 @@ async fn require_exact_recovery(
         .await
         .map_err(|error| error.to_string())?;
     let file = databases.get(&timeline.client.name).map(|(_, file)| file);
-    timeline.check_recovered_file(file, time, time)?;
-    require(report.shards_with_gaps.is_empty(), || format!("the recovery at {time} has a gap"))
+    (timeline.check_recovered_file(file, time, time).and(require_no_problems(&report)))
+        .map_err(Failure::from_loss)
 }
 
 /// Each object of the archive is deleted, in a random order and over a random time, while some databases commit.

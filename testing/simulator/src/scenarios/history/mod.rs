@@ -1,6 +1,8 @@
 //! Earlier states of databases, and the space that they take.
 
 pub mod archive;
+pub mod archive_damage;
+pub mod archive_gaps;
 pub mod archive_rules;
 mod client;
 pub mod deleted_pages;
