@@ -24,7 +24,7 @@ libSQL's position is only a generation and a count of frames. The owner maps cou
 A client advances by one generation for each request, so a generation cannot hold a time. A rollback could therefore reuse a lost generation. A recovery and a repair record their time in the manifest, which shifts
 all generations of the shard, so every earlier position is foreign. A bucket that another tool has copied has no such mark: there, only a random step of up to 16 makes the reuse unlikely.
 
-With a count for each state, the padding of a busy database grew with its replicas, by two frames for each. Beyond four frames, a response now ends at the count of an earlier state that is later than its start.
+The padding has since changed: see [frame numbers](libsql-frame-numbers.md). With a count for each state, the padding of a busy database grew with its replicas, by two frames for each. Beyond four frames, a response now ends at the count of an earlier state that is later than its start.
 That replica's next pull gets some pages again, which is harmless.
 
 Each step is two generations. An old replica enters the first with an unknown state and gets everything. A new one enters the second with an export. With one generation, a prototype downloaded each database twice.

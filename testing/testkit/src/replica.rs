@@ -1,5 +1,7 @@
 //! A replica of either sync protocol, as a plain array of pages.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use prost::Message;
@@ -170,14 +172,24 @@ impl Replica {
             return Ok(Some(0));
         }
         let mut body = response.require_success()?.body;
+        ensure!(body.starts_with(&1u32.to_be_bytes()), "the response does not begin with page 1");
         while !body.is_empty() {
             let frame = body.split_to(FRAME_HEADER_BYTES + PAGE_BYTES);
             let page_count = frame.slice(4..).get_u32() as usize;
             self.open_frames.push(frame);
             if page_count > 0 {
-                for frame in std::mem::take(&mut self.open_frames) {
+                let mut page_numbers = BTreeSet::new();
+                let last_index = self.open_frames.len() - 1;
+                for (index, frame) in std::mem::take(&mut self.open_frames).iter().enumerate() {
                     let page_number = frame.clone().get_u32() as usize;
-                    self.write_page(page_number - 1, &frame[FRAME_HEADER_BYTES..]);
+                    // The client's WAL would fall behind its position, and so miss a conflict.
+                    ensure!(
+                        page_numbers.insert(page_number) || index == last_index,
+                        "the transaction repeats page {page_number} before its commit"
+                    );
+                    if page_number <= page_count {
+                        self.write_page(page_number - 1, &frame[FRAME_HEADER_BYTES..]);
+                    }
                     self.frame_count += 1;
                 }
                 self.file.resize(page_count * PAGE_BYTES, FILLER_BYTE);

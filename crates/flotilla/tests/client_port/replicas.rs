@@ -49,6 +49,10 @@ async fn get_pull_error(replica: &mut Replica, client: &Client) -> String {
 }
 
 fn count_items(replica: &Replica) -> i64 {
+    query_integer(replica, "SELECT count(*) FROM items")
+}
+
+fn query_integer(replica: &Replica, sql: &str) -> i64 {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("replica.db");
     std::fs::write(&path, &replica.file).unwrap();
@@ -57,7 +61,7 @@ fn count_items(replica: &Replica) -> i64 {
         connection.query_row("PRAGMA integrity_check", [], |row| row.get(0)),
         Ok("ok".to_owned())
     );
-    connection.query_row("SELECT count(*) FROM items", [], |row| row.get(0)).unwrap()
+    connection.query_row(sql, [], |row| row.get(0)).unwrap()
 }
 
 async fn pull_both(replicas: &mut [Replica; 2], client: &Client) -> [usize; 2] {
@@ -262,6 +266,110 @@ async fn padding_does_not_grow_with_the_replicas_of_a_busy_database() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pull_does_not_grow_with_the_pulls_of_a_more_frequent_replica() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    insert_pages(&client, 100).await;
+    wait_for_snapshot(&cluster).await;
+    let [_, mut rare_replica] = create_replicas();
+    pull_and_compare(&mut rare_replica, &client).await;
+    let mut frequent_replica = rare_replica.clone();
+    for _ in 0..60 {
+        let sql = "UPDATE items SET value = randomblob(4000) WHERE rowid = 1";
+        client.execute_sql("app", &[sql]).await.unwrap();
+        frequent_replica.pull(&client).await.unwrap();
+    }
+    wait_for_snapshot(&cluster).await;
+    let mut page_counts = Vec::new();
+    while page_counts.last() != Some(&0) {
+        page_counts.push(pull_and_compare(&mut rare_replica, &client).await);
+        assert!(page_counts.len() <= 61 && page_counts.last() <= Some(&4), "{page_counts:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pull_after_a_write_is_not_refused_by_the_rate_limit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let [_, mut replica] = create_replicas();
+    pull_and_compare(&mut replica, &client).await;
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    let tenant =
+        client.with_token(Some(&create_token(&client, "app", json!({"access": "rw"})).await));
+    tenant.execute_sql("app", &[INSERT]).await.unwrap();
+    replica.pull(&tenant).await.unwrap();
+    assert_eq!(count_items(&replica), 1);
+
+    client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    assert!(get_pull_error(&mut replica, &tenant).await.contains("OUTCOME_UNKNOWN"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pulls_read_no_page_while_they_wait_for_the_store() {
+    const PULL_COUNT: usize = 300;
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    insert_pages(&client, 250).await;
+    pull_and_compare(&mut create_replicas()[0], &client).await;
+    let read_count = || cluster.sum_metric("flotilla_pulled_pages_total");
+    let initial_count = read_count().await.unwrap();
+    cluster.get_store().add_fault(Fault::new(FaultEffect::Hold)).await.unwrap();
+    let pulls = join_all((0..PULL_COUNT).map(|_| send_pull(&client, PullRequest::default())));
+    assert!(tokio::time::timeout(Duration::from_secs(1), pulls).await.is_err());
+    assert_eq!(read_count().await.unwrap(), initial_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_short_search_for_changed_pages_runs_on_a_request_thread() {
+    let (cluster, client) =
+        start_cluster(configure_cluster(1).with_node_flag("--snapshot-period", "1h")).await;
+    let mut replicas = create_replicas();
+    pull_both(&mut replicas, &client).await;
+    for (page_count, is_long) in [(10, false), (2500, true)] {
+        insert_pages(&client, page_count).await;
+        pull_both(&mut replicas, &client).await;
+        let search_count = cluster.sum_metric("flotilla_background_pull_plans_total").await;
+        assert_eq!(search_count.unwrap_or(0.0) > 0.0, is_long);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pulls_with_the_admin_token_are_audited() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut replicas = create_replicas();
+    pull_both(&mut replicas, &client).await;
+    for request in ["POST /db/app/pull-updates", "GET /db/app/export/", "GET /db/app/sync/"] {
+        cluster.get_node(0).wait_for_log(&format!("received request=\"{request}")).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_keeps_the_progress_of_turso_replicas() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    // The table's pages are in another region than the first page.
+    insert_pages(&client, 2100).await;
+    let create_table = "CREATE TABLE turso_sync_last_change_id (client_id TEXT PRIMARY KEY, pull_gen INTEGER, change_id INTEGER)";
+    let mut timestamps = Vec::new();
+    for sql in [
+        create_table,
+        "INSERT INTO turso_sync_last_change_id SELECT value, 0, 1 FROM generate_series(1, 1000)",
+        "UPDATE turso_sync_last_change_id SET change_id = 2",
+    ] {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        timestamps.push(humantime::format_rfc3339_millis(SystemTime::now()).to_string());
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        client.execute_sql("app", &[sql, INSERT]).await.unwrap();
+    }
+    let [mut replica, _] = create_replicas();
+    for (index, timestamp) in timestamps.iter().enumerate() {
+        let body = json!({"timestamp": timestamp});
+        let response = client.post_json("/v1/namespaces/app/restore", &body).await.unwrap();
+        response.require_success().unwrap();
+        pull_and_compare(&mut replica, &client).await;
+        assert_eq!(count_items(&replica), 2100 + index as i64);
+        let sql = "SELECT sum(change_id) FROM turso_sync_last_change_id";
+        assert_eq!(query_integer(&replica, sql), 2000);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pull_after_an_interrupted_one_has_each_acknowledged_commit() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let [_, mut replica] = create_replicas();
@@ -275,6 +383,26 @@ async fn pull_after_an_interrupted_one_has_each_acknowledged_commit() {
         client.execute_sql("app", &[INSERT]).await.unwrap();
         pull_and_compare(&mut replica, &client).await;
     }
+}
+
+/// Its first request equals the second one of a later version's pull.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(
+    expected = "known issue: before libSQL 0.9.16, a pull after a failed one lacks commits"
+)]
+async fn old_client_has_each_acknowledged_commit_after_an_interrupted_pull() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let [_, mut replica] = create_replicas();
+    replica.counts_uncommitted_frames = true;
+    pull_and_compare(&mut replica, &client).await;
+    client.execute_sql("app", &[INSERT]).await.unwrap();
+    assert!(replica.request_frames(&client).await.unwrap().is_some());
+    client.execute_sql("app", &[INSERT]).await.unwrap();
+    replica.pull(&client).await.unwrap();
+    assert!(
+        count_items(&replica) == 2,
+        "known issue: before libSQL 0.9.16, a pull after a failed one lacks commits"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flotilla_format::{DatabaseId, DatabaseMetadata, DeletionEvent};
-use flotilla_pages::{PageError, VersionSummary};
+use flotilla_pages::{PageError, Version, VersionSummary};
 use flotilla_runtime::Pool;
 use flotilla_shard::{
     DatabaseView, DeletedDatabase, HistoryError, HistoryPoint, NewDatabase, ShardError,
@@ -212,8 +212,10 @@ impl Execution {
         let max_size_bytes = database.metadata.settings.max_size_bytes;
         let (page_size, layers) = self.get_complete_import(transfer, page_count, max_size_bytes)?;
         self.check_page_size(&database, page_size)?;
+        let restored = Arc::new(Version::new(id, 0, page_size, page_count, layers.into()));
+        let pages = self.copy_push_progress(restored.clone()).await?;
         let (name, receipt) = (self.request.database.clone(), self.receipt.take());
-        let restore = self.shard.clone().restore_pages(name, id, page_count, layers, receipt);
+        let restore = self.shard.clone().restore_pages(name, restored, pages, receipt);
         let result = executor.runtime.run_on(Pool::Background, restore).await;
         let database = self.check_history_result(result).await?;
         metrics::counter!("flotilla_restores_total").increment(1);

@@ -11,6 +11,7 @@ mod history;
 mod keyed_outcomes;
 mod phases;
 mod pulls;
+mod push_progress;
 mod rate_limiter;
 mod restrictions;
 mod sql;
@@ -31,7 +32,6 @@ use flotilla_shard::{DatabaseLease, Shard, ShardContext};
 use futures::future::BoxFuture;
 use metrics::{Histogram, histogram};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
@@ -61,7 +61,7 @@ pub(crate) struct Executor {
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
     cancellations: Cancellations,
-    small_pull_permits: Semaphore,
+    pull_permits: pulls::PullPermits,
     pull_buffers: RegionBuffers,
     rate_limiter: RateLimiter,
     pub recent_failures: RecentFailures,
@@ -139,7 +139,7 @@ impl Executor {
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             cancellations: Cancellations::default(),
-            small_pull_permits: Semaphore::new(pulls::MAX_CONCURRENT_SMALL_PULLS),
+            pull_permits: Default::default(),
             pull_buffers: RegionBuffers::default(),
             rate_limiter: RateLimiter::default(),
             recent_failures: RecentFailures::new(),

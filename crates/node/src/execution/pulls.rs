@@ -4,14 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use flotilla_budget::attach_reservation;
 use flotilla_engine::Access;
 use flotilla_format::{DatabaseId, REGION_BYTES};
 use flotilla_pages::{PageError, PageStore, ReadHistory, Version};
 use flotilla_runtime::Pool;
-use flotilla_shard::{PageList, SyncPlan, VersionPin};
+use flotilla_shard::{PageList, SyncLimits, SyncPlan, VersionPin};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Execution;
+use super::restrictions::RateCharge;
 use super::transfers::{Content, report_lost_transfer};
 use crate::errors::Failure;
 use crate::{
@@ -19,14 +22,30 @@ use crate::{
     REPLICA_PAGE_SIZE, ReplicaPosition, Reply, TransferId,
 };
 
-/// The reads without a region's buffer that an owner runs at once, and the pages of each.
-pub(super) const MAX_CONCURRENT_SMALL_PULLS: usize = 32;
+/// The reads without a region's buffer whose pages an owner holds at once, and the pages of each.
+const MAX_CONCURRENT_SMALL_PULLS: usize = 32;
 const MAX_SMALL_PULL_PAGES: u32 = 256;
+/// A request thread searches this many changes in about 0.1 ms.
+const MAX_FOREGROUND_CHANGE_COUNT: usize = 2048;
 const MAX_CONCURRENT_PAGE_READS: usize = 16;
 const REGION_PAGE_COUNT: u32 = REGION_BYTES / REPLICA_PAGE_SIZE;
 const MAX_WAIT: Duration = Duration::from_secs(5);
 /// A signal instead would cost each commit of every database.
 const WAIT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) struct PullPermits {
+    small_reads: Arc<Semaphore>,
+    /// One long search runs at a time, so that pulls take at most one core from the snapshots.
+    search: Arc<Semaphore>,
+}
+
+impl Default for PullPermits {
+    fn default() -> Self {
+        let [small_reads, search] =
+            [MAX_CONCURRENT_SMALL_PULLS, 1].map(Semaphore::new).map(Arc::new);
+        Self { small_reads, search }
+    }
+}
 
 impl Execution {
     pub(super) async fn execute_pull(
@@ -47,7 +66,7 @@ impl Execution {
         {
             return Ok(Reply::Pull(PullReply::EndOfPull { generation: position.generation }));
         }
-        // The confirmation that `release_result` awaits then runs beside the reads.
+        // The confirmation then runs beside the plan.
         self.executor.context.log.request_confirmation();
         let is_request =
             matches!(operation, PullOperation::OpenGeneration | PullOperation::Begin { .. });
@@ -55,13 +74,12 @@ impl Execution {
             self.start_meter(id);
         }
         self.check_blocks(&database.metadata, Access::ReadOnly)?;
-        if is_request {
-            self.charge_request(&database.metadata)?;
-        }
+        let charge = self.create_rate_charge(&database.metadata).filter(|_| is_request);
         drop(database);
         let reply = match operation {
             // After an error, libSQL would try another protocol, and not report this one.
             PullOperation::OpenGeneration => {
+                charge.map_or(Ok(()), |charge| self.apply_rate_charge(&charge))?;
                 let generation =
                     self.check(self.shard.open_generation(&self.request.database, id)).await?;
                 self.wait_until_shard_is_durable().await?;
@@ -77,10 +95,10 @@ impl Execution {
             }
             PullOperation::Begin { position, max_wait_ms } => {
                 let max_wait = MAX_WAIT.min(Duration::from_millis(max_wait_ms.into()));
-                self.begin_pull(id, position, MAX_SMALL_PULL_PAGES, max_wait).await?
+                self.begin_pull(id, position, MAX_SMALL_PULL_PAGES, max_wait, charge).await?
             }
             PullOperation::BeginTransfer(position) => {
-                self.begin_pull(id, position, u32::MAX, Duration::ZERO).await?
+                self.begin_pull(id, position, u32::MAX, Duration::ZERO, charge).await?
             }
             PullOperation::ReadEntries { transfer, start_index, has_region_buffer } => {
                 return self
@@ -98,11 +116,14 @@ impl Execution {
         position: ReplicaPosition,
         max_page_count: u32,
         max_wait: Duration,
+        charge: Option<RateCharge>,
     ) -> Result<PullReply, Failure> {
         let (executor, deadline) = (self.executor.clone(), self.arrival_time + max_wait);
+        if let Some(charge) = charge {
+            self.admit_pull(id, position, &charge).await?;
+        }
         let plan = loop {
-            let plan = self.shard.plan_sync(&self.request.database, id, position, max_page_count);
-            match self.check(plan).await? {
+            match self.plan_pull(id, position, max_page_count).await? {
                 SyncPlan::Pages { pages, .. }
                     if pages.get_count() == 0
                         && executor.runtime.get_monotonic_time() < deadline => {}
@@ -110,12 +131,14 @@ impl Execution {
             }
             self.wait_unless_abandoned(executor.runtime.sleep(WAIT_INTERVAL)).await?;
         };
-        self.wait_until_shard_is_durable().await?;
+        // Pages that waited for the store would be in no account, and so would a transfer whose id nobody gets.
+        self.wait_until_shard_is_visible().await?;
         // The access is checked after the pin, so the version precedes a revocation, an expiry and a block.
         self.check_access_to_response(id).await?;
         let (pin, revision, pages) = match plan {
             SyncPlan::Pages { pin, revision, pages } => (pin, revision, pages),
             SyncPlan::TooManyPages => return Ok(PullReply::NeedsTransfer),
+            SyncPlan::TooManyChanges => unreachable!("`plan_pull` searches any number of changes"),
             SyncPlan::EndOfGeneration(generation) => return Ok(PullReply::Generation(generation)),
             SyncPlan::ForeignPosition => {
                 let message = format!(
@@ -125,23 +148,67 @@ impl Execution {
                 return Err(NodeError::new(ErrorCode::ReplicaInvalid, message).into());
             }
         };
-        let (entry_count, has_trailer) = (pages.get_count(), pages.has_trailer());
+        let (entry_count, has_trailer) = (pages.get_count(), pages.has_trailer);
         let summary =
             PullSummary { revision, page_count: pin.page_count, entry_count, has_trailer };
         if summary.entry_count == 0 {
             return Ok(PullReply::Entries(summary, Bytes::new()));
         } else if summary.entry_count > MAX_SMALL_PULL_PAGES {
-            // A transfer whose id nobody gets would keep its slot until it expires.
-            self.confirm_ownership().await?;
             return Ok(PullReply::Transfer(
                 summary,
                 self.add_transfer(Content::Pull(pin, Arc::new(pages)))?,
             ));
         }
-        Ok(PullReply::Entries(
-            summary,
-            self.read_entries(&pin, pages.iterate_from(0).collect()).await?,
-        ))
+        let permit = self.acquire_permit(&executor.pull_permits.small_reads).await?;
+        let entries = self.read_entries(&pin, pages.iterate_from(0).collect()).await?;
+        Ok(PullReply::Entries(summary, attach_reservation(entries, permit)))
+    }
+
+    /// libSQL pulls after each write, and reports a refusal as that of the write. So its pull of any page waits for the
+    /// rate limit, which refuses further writes meanwhile.
+    async fn admit_pull(
+        &self,
+        id: DatabaseId,
+        position: ReplicaPosition,
+        charge: &RateCharge,
+    ) -> Result<(), Failure> {
+        let Err(refusal) = self.apply_rate_charge(charge) else { return Ok(()) };
+        let limits = SyncLimits { max_page_count: 0, max_change_count: 0 };
+        let lacks_pages = matches!(position, ReplicaPosition::Frames(_))
+            && matches!(
+                self.shard.plan_sync(&self.request.database, id, position, limits),
+                Ok(SyncPlan::TooManyPages | SyncPlan::TooManyChanges)
+            );
+        let delay =
+            lacks_pages.then(|| charge.reserve_request(MAX_WAIT)).flatten().ok_or(refusal)?;
+        self.wait_unless_abandoned(self.executor.runtime.sleep(delay)).await
+    }
+
+    async fn plan_pull(
+        &self,
+        id: DatabaseId,
+        position: ReplicaPosition,
+        max_page_count: u32,
+    ) -> Result<SyncPlan, Failure> {
+        let limits = SyncLimits { max_page_count, max_change_count: MAX_FOREGROUND_CHANGE_COUNT };
+        let mut plan = self.shard.plan_sync(&self.request.database, id, position, limits);
+        if let Ok(SyncPlan::TooManyChanges) = plan {
+            let _permit = self.acquire_permit(&self.executor.pull_permits.search).await?;
+            metrics::counter!("flotilla_background_pull_plans_total").increment(1);
+            let (shard, name) = (self.shard.clone(), self.request.database.clone());
+            let limits = SyncLimits { max_change_count: usize::MAX, ..limits };
+            let search = async move { shard.plan_sync(&name, id, position, limits) };
+            plan = self.executor.runtime.run_on(Pool::Background, search).await;
+        }
+        self.check(plan).await
+    }
+
+    async fn acquire_permit(
+        &self,
+        permits: &Arc<Semaphore>,
+    ) -> Result<OwnedSemaphorePermit, Failure> {
+        let permit = self.wait_unless_abandoned(permits.clone().acquire_owned()).await?;
+        Ok(permit.expect("the semaphore is never closed"))
     }
 
     async fn continue_pull(
@@ -155,6 +222,7 @@ impl Execution {
                 Content::Pull(pin, pages) => Some((pin.clone(), pages.clone())),
                 _ => None,
             })?;
+        self.confirm_ownership().await?;
         // For the region, and for its copy in the entries.
         let buffers =
             has_region_buffer.then(|| self.executor.pull_buffers.try_reserve(2)).flatten();
@@ -169,6 +237,10 @@ impl Execution {
             page_numbers
                 .retain(|page_number| get_region(*page_number) < region + u32::from(is_dense));
         }
+        let _permit = match page_numbers.len() <= MAX_SMALL_PULL_PAGES as usize {
+            true => Some(self.acquire_permit(&self.executor.pull_permits.small_reads).await?),
+            false => None,
+        };
         self.read_entries(&pin, page_numbers).await
     }
 
@@ -177,12 +249,8 @@ impl Execution {
         pin: &VersionPin,
         page_numbers: Vec<u32>,
     ) -> Result<Bytes, Failure> {
-        let executor = self.executor.clone();
-        let _permit = match page_numbers.len() <= MAX_SMALL_PULL_PAGES as usize {
-            true => Some(self.wait_unless_abandoned(executor.small_pull_permits.acquire()).await?),
-            false => None,
-        };
         let version = pin.get_version().ok_or_else(report_lost_transfer)?;
+        metrics::counter!("flotilla_pulled_pages_total").increment(page_numbers.len() as u64);
         let read = encode_entries(self.executor.context.page_store.clone(), version, page_numbers);
         match self.executor.runtime.run_on(Pool::Background, read).await {
             Ok(entries) => Ok(entries.into()),

@@ -16,14 +16,25 @@ pub(super) struct RateLimiter([Mutex<BTreeMap<DatabaseId, Duration>>; STRIPE_COU
 impl RateLimiter {
     /// `requests_per_second` is not 0.
     pub fn admit_request(&self, id: DatabaseId, requests_per_second: u32, now: Duration) -> bool {
+        self.reserve_request(id, requests_per_second, now, Duration::ZERO).is_some()
+    }
+
+    /// Counts a request that the bucket admits within `max_delay`, and returns that delay.
+    pub fn reserve_request(
+        &self,
+        id: DatabaseId,
+        requests_per_second: u32,
+        now: Duration,
+        max_delay: Duration,
+    ) -> Option<Duration> {
         let mut stripe = self.0[id.0 as usize % STRIPE_COUNT].lock();
         let full_time = stripe.entry(id).or_default();
         let new_full_time = now.max(*full_time) + Duration::from_secs(1) / requests_per_second;
-        let is_admitted = new_full_time <= now + BURST_DURATION;
-        if is_admitted {
+        let delay = new_full_time.saturating_sub(now + BURST_DURATION);
+        (delay <= max_delay).then(|| {
             *full_time = new_full_time;
-        }
-        is_admitted
+            delay
+        })
     }
 
     pub fn remove_idle(&self, now: Duration) {

@@ -1,6 +1,7 @@
 //! Enforces what an operator has forbidden.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use flotilla_engine::{Access, Endpoint, continues_transaction, is_stream_close};
 use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
@@ -18,6 +19,13 @@ pub(super) struct RateCharge {
 }
 
 impl RateCharge {
+    /// Counts a request that the limit admits within `max_delay`, and returns that delay.
+    pub fn reserve_request(&self, max_delay: Duration) -> Option<Duration> {
+        let Self { executor, database_id, requests_per_second: limit, .. } = self;
+        let now = executor.runtime.get_monotonic_time();
+        executor.rate_limiter.reserve_request(*database_id, *limit, now, max_delay)
+    }
+
     /// Returns the message of `RATE_LIMITED` if the request exceeds the limit.
     pub fn admit_request(&self, name: &DatabaseName) -> Result<(), String> {
         let Self { executor, database_id, requests_per_second: limit, is_admitted } = self;
@@ -64,11 +72,11 @@ impl Execution {
         self.charge_request(database)
     }
 
-    pub(super) fn charge_request(&self, database: &DatabaseMetadata) -> Result<(), Failure> {
+    fn charge_request(&self, database: &DatabaseMetadata) -> Result<(), Failure> {
         self.create_rate_charge(database).map_or(Ok(()), |charge| self.apply_rate_charge(&charge))
     }
 
-    fn create_rate_charge(&self, database: &DatabaseMetadata) -> Option<RateCharge> {
+    pub(super) fn create_rate_charge(&self, database: &DatabaseMetadata) -> Option<RateCharge> {
         let requests_per_second = database.settings.restrictions.max_requests_per_second;
         (requests_per_second != 0).then(|| RateCharge {
             executor: self.executor.clone(),
@@ -78,7 +86,7 @@ impl Execution {
         })
     }
 
-    fn apply_rate_charge(&self, charge: &RateCharge) -> Result<(), Failure> {
+    pub(super) fn apply_rate_charge(&self, charge: &RateCharge) -> Result<(), Failure> {
         let admission = charge.admit_request(&self.request.database);
         Ok(admission.map_err(|message| NodeError::new(ErrorCode::RateLimited, message))?)
     }

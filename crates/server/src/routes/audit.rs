@@ -26,7 +26,7 @@ impl AuditEntry {
         let is_change = is_admin_route && !method.is_safe();
         let is_export = match is_admin_route {
             true => uri.path().ends_with("/export"),
-            false => uri.path().ends_with("/dump"),
+            false => is_tenant_export(uri.path()),
         };
         if !is_change && !is_export {
             return Ok(None);
@@ -44,6 +44,12 @@ impl AuditEntry {
         tracing::info!(target: "audit", request, token_name, "received");
         Ok(Some(Self { method: method.clone(), uri: uri.clone(), token_name, status: None }))
     }
+}
+
+/// Returns whether `path` is that of a dump or a pull, each of which can return a whole database.
+fn is_tenant_export(path: &str) -> bool {
+    let route = path.split('/').nth(if path.starts_with("/db/") { 3 } else { 1 });
+    matches!(route, Some("dump" | "export" | "pull-updates" | "sync"))
 }
 
 impl Drop for AuditEntry {

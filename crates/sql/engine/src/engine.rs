@@ -211,7 +211,7 @@ impl Engine {
         self.databases.read().len()
     }
 
-    fn get_database(&self, id: VolumeId) -> Arc<Database> {
+    pub(crate) fn get_database(&self, id: VolumeId) -> Arc<Database> {
         if let Some(database) = self.databases.read().get(&id) {
             return database.clone();
         }

@@ -16,6 +16,7 @@ mod expiry;
 mod interruption;
 mod job;
 mod plan;
+mod push_progress;
 mod refusal;
 mod request;
 mod retained_connections;

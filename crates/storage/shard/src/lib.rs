@@ -44,4 +44,4 @@ pub use release::Grant;
 pub use replica::Replica;
 pub use scheduler::OwnedShards;
 pub use shard::{NewDatabase, Shard, ShardError};
-pub use sync::{FramePosition, PageList, ReplicaPosition, Revision, SyncPlan};
+pub use sync::{FramePosition, PageList, ReplicaPosition, Revision, SyncLimits, SyncPlan};

@@ -6,7 +6,9 @@ use axum::extract::rejection::PathRejection;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::BufMut;
-use flotilla_node::{ErrorCode, FramePosition, PullOperation, PullReply, ReplicaPosition};
+use flotilla_node::{
+    ErrorCode, FramePosition, NodeError, PullOperation, PullReply, ReplicaPosition,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -48,7 +50,24 @@ pub(super) async fn export_file(replica: Replica) -> Result<Response, ApiError> 
     replica.send_pages(summary, entries, encoding).await
 }
 
+/// The client pulls after each write, and reports an error of that pull as the write's.
 pub(super) async fn pull_frames(
+    replica: Result<Replica, ApiError>,
+    range: Result<Path<FrameRange>, PathRejection>,
+) -> Result<Response, ApiError> {
+    async { send_frames(replica?, range).await }.await.map_err(|error| {
+        let NodeError { code, message, .. } = &error.0;
+        // The client repeats a request with status 503 for 6 s.
+        let is_overload = error.get_status() == StatusCode::TOO_MANY_REQUESTS
+            && *code != ErrorCode::RateLimited;
+        ApiError::new(
+            if is_overload { ErrorCode::Unavailable } else { *code },
+            format!("{message}. If a write reports this error, treat it as OUTCOME_UNKNOWN: it may have committed"),
+        )
+    })
+}
+
+async fn send_frames(
     replica: Replica,
     range: Result<Path<FrameRange>, PathRejection>,
 ) -> Result<Response, ApiError> {

@@ -27,11 +27,14 @@ use crate::error::ApiError;
 use crate::selection::select_database;
 use crate::state::ServerState;
 
+/// It is beyond every database, so the trailer changes none, even if a later frame commits it.
+const TRAILER_PAGE_NUMBER: u32 = 1 << 30;
+
 pub fn build_routes() -> Router<Arc<ServerState>> {
     ["", "/db/{name}"].into_iter().fold(Router::new(), |router, prefix| {
         let frames = format!("{prefix}/sync/{{generation}}/{{start}}/{{end}}");
-        let pull_updates = async |replica, body| {
-            (cors::RESPONSE_HEADERS, turso::pull_updates(replica, body).await)
+        let pull_updates = async |replica: Result<Replica, ApiError>, body| {
+            (cors::RESPONSE_HEADERS, async { turso::pull_updates(replica?, body).await }.await)
         };
         router
             .route(
@@ -52,19 +55,15 @@ struct Replica {
 }
 
 impl FromRequestParts<Arc<ServerState>> for Replica {
-    type Rejection = Response;
+    type Rejection = ApiError;
 
     async fn from_request_parts(
         parts: &mut Parts,
         state: &Arc<ServerState>,
-    ) -> Result<Self, Response> {
-        let authenticate = || {
-            let database =
-                select_database(&parts.uri, &parts.headers, state.config.domain.as_deref())?;
-            let credential = state.authenticate(get_bearer_token(&parts.headers), &database)?;
-            Ok(Self { state: state.clone(), database, credential })
-        };
-        authenticate().map_err(|error: ApiError| (cors::RESPONSE_HEADERS, error).into_response())
+    ) -> Result<Self, ApiError> {
+        let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref())?;
+        let credential = state.authenticate(get_bearer_token(&parts.headers), &database)?;
+        Ok(Self { state: state.clone(), database, credential })
     }
 }
 
@@ -162,23 +161,22 @@ impl Replica {
                     convert_to_wal_mode(&mut output[start..]);
                 }
             }
-            // Each transaction has page 1, so one that commits the trailer also replaces it.
             if summary.has_trailer && remaining_count == 0 {
-                write_page_header(&mut output, 1, None);
+                write_page_header(&mut output, TRAILER_PAGE_NUMBER, None);
                 output.resize(output.len() + REPLICA_PAGE_SIZE as usize, 0);
             }
             Bytes::from(output)
         };
         let body = match entries {
             Entries::Complete(entries) => {
-                let body =
-                    self.state.process_bytes(entries.len(), move || encode_entries(entries)).await;
-                Body::from(
-                    self.state
-                        .budget
-                        .hold_response(&self.database, body)
-                        .map_err(convert_unknown_outcome)?,
-                )
+                let hold_bytes = |bytes| {
+                    let bytes = self.state.budget.hold_response(&self.database, bytes);
+                    bytes.map_err(convert_unknown_outcome)
+                };
+                // They may wait for a thread.
+                let entries = hold_bytes(entries)?;
+                let body = self.state.process_bytes(entries.len(), move || encode_entries(entries));
+                Body::from(hold_bytes(body.await)?)
             }
             Entries::Streamed(mut chunks) => {
                 // An error before the first chunk can still be a response that names it.

@@ -1,9 +1,10 @@
 //! Replaces all pages of a database in one commit.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flotilla_format::{DatabaseId, DatabaseName, LayerBuilder, Receipt};
-use flotilla_pages::{Layer, Layers, ReadHistory, Version};
+use flotilla_format::{DatabaseName, LayerBuilder, REGION_BYTES, Receipt};
+use flotilla_pages::{Layer, Layers, Page, ReadHistory, Version};
 
 use super::HistoryError;
 use crate::{Commit, DatabaseView, Shard, ShardError};
@@ -21,24 +22,25 @@ fn read_field(page: &[u8], offset: usize) -> u32 {
 }
 
 impl Shard {
-    /// Commits `layers`, which hold a whole SQLite file of `page_count` pages in the database's page size. The caller
-    /// holds the database's write lock until it returns, which is once the commit is durable. Call it on
-    /// `Pool::Background`.
+    /// Commits the layers of `restored`, which hold a whole SQLite file in the database's page size, with `pages`, which
+    /// change or extend it. The caller holds the database's write lock until it returns, which is once the commit is
+    /// durable. Call it on `Pool::Background`.
     pub async fn restore_pages(
         self: Arc<Self>,
         name: DatabaseName,
-        id: DatabaseId,
-        page_count: u32,
-        layers: Vec<Arc<Layer>>,
+        restored: Arc<Version>,
+        pages: BTreeMap<u32, Page>,
         receipt: Option<Receipt>,
     ) -> Result<DatabaseView, HistoryError> {
+        let id = restored.database_id;
+        let page_count = pages.keys().copied().fold(restored.page_count, u32::max);
         let current = self.get_latest_version(&name, id)?;
-        let restored = Version::new(id, 0, current.page_size, page_count, layers.into());
-        let first_layer =
-            self.stopped.run_until_cancelled(self.write_first_page(&current, &restored)).await;
-        let first_layer = first_layer.ok_or(ShardError::Stopped)??;
-        let layers: Layers =
-            [first_layer].into_iter().chain(restored.layers.iter().cloned()).collect();
+        let write = self.write_changed_pages(&current, &restored, pages, page_count);
+        let mut layers =
+            self.stopped.run_until_cancelled(write).await.ok_or(ShardError::Stopped)??;
+        layers.extend(restored.layers.iter().cloned());
+        layers.sort_by_key(|layer| layer.reference.region);
+        let layers = Layers::from(layers);
         let base_transaction_id = current.transaction_id;
         // It would keep its pages charged while the commit waits for the write budget.
         drop(current);
@@ -50,15 +52,20 @@ impl Shard {
         Ok(database)
     }
 
-    /// Stores the first page of `restored` with counters that no version up to `current` has had, as SQLite's backup
-    /// does. Connections compare those to decide whether their cached pages and their schema are valid.
-    async fn write_first_page(
+    /// Stores `pages`, and the first page of `restored` with counters that no version up to `current` has had, as SQLite's
+    /// backup does. Connections compare those to decide whether their cached pages and their schema are valid.
+    async fn write_changed_pages(
         &self,
         current: &Version,
         restored: &Version,
-    ) -> Result<Arc<Layer>, HistoryError> {
+        mut pages: BTreeMap<u32, Page>,
+        page_count: u32,
+    ) -> Result<Vec<Arc<Layer>>, HistoryError> {
         let (page_store, history) = (&self.context.page_store, ReadHistory::default());
-        let mut page = Vec::clone(&*page_store.read_page(restored, 1, &history).await?);
+        let mut page = Arc::unwrap_or_clone(match pages.remove(&1) {
+            Some(page) => page,
+            None => page_store.read_page(restored, 1, &history).await?,
+        });
         let current_page = match current.page_count {
             0 => Ok(vec![0; page.len()].into()),
             _ => page_store.read_page(current, 1, &history).await,
@@ -78,16 +85,23 @@ impl Shard {
         let change_counter = compute_counter(CHANGE_COUNTER_OFFSET);
         for (offset, value) in [
             (CHANGE_COUNTER_OFFSET, change_counter),
-            (PAGE_COUNT_OFFSET, restored.page_count),
+            (PAGE_COUNT_OFFSET, page_count),
             (SCHEMA_COOKIE_OFFSET, compute_counter(SCHEMA_COOKIE_OFFSET)),
             (VERSION_VALID_FOR_OFFSET, change_counter),
         ] {
             page[offset..offset + 4].copy_from_slice(&value.to_be_bytes());
         }
-        let (mut builder, mut writer) = (LayerBuilder::default(), self.create_pack_writer());
-        builder.add_page(1, &page);
-        let layer = writer.add_layer(0, builder).await;
+        pages.insert(1, page.into());
+        let mut builders = BTreeMap::<u32, LayerBuilder>::new();
+        for (page_number, page) in pages {
+            let region = (page_number - 1) / (REGION_BYTES / restored.page_size);
+            builders.entry(region).or_default().add_page(page_number, &page);
+        }
+        let (mut layers, mut writer) = (Vec::new(), self.create_pack_writer());
+        for (region, builder) in builders {
+            layers.push(writer.add_layer(region, builder).await);
+        }
         writer.finish().await;
-        Ok(layer)
+        Ok(layers)
     }
 }

@@ -54,13 +54,19 @@ impl ChangeIndex {
     }
 
     /// Returns the pages of the changes after `transaction_id` and up to `stored_id`, or `None` if some are unknown.
-    pub fn list_pages(&self, transaction_id: u64, stored_id: u64) -> Option<Vec<u32>> {
-        if transaction_id >= stored_id {
-            return Some(Vec::new());
-        }
-        let start = self.entries.partition_point(|(id, _)| *id <= transaction_id);
-        (transaction_id >= self.first_transaction_id && stored_id == self.last_transaction_id)
-            .then(|| self.entries.range(start..).map(|(_, page_number)| *page_number).collect())
+    pub fn list_pages(
+        &self,
+        transaction_id: u64,
+        stored_id: u64,
+    ) -> Option<impl ExactSizeIterator<Item = u32> + use<'_>> {
+        let start = match transaction_id {
+            id if id >= stored_id => self.entries.len(),
+            id if id < self.first_transaction_id || stored_id != self.last_transaction_id => {
+                return None;
+            }
+            id => self.entries.partition_point(|(entry_id, _)| *entry_id <= id),
+        };
+        Some(self.entries.range(start..).map(|(_, page_number)| *page_number))
     }
 }
 
@@ -68,23 +74,33 @@ impl ChangeIndex {
 mod tests {
     use super::*;
 
+    fn list_pages(index: &ChangeIndex, transaction_id: u64, stored_id: u64) -> Option<Vec<u32>> {
+        index.list_pages(transaction_id, stored_id).map(Vec::from_iter)
+    }
+
     #[test]
     fn changes_are_listed_only_while_none_is_missing() {
         let mut index = ChangeIndex::new(10);
         index.add_changes(10, 12, vec![(12, 1), (11, 7), (13, 9)], 100);
         index.add_changes(12, 13, vec![(13, 9)], 100);
-        assert_eq!(index.list_pages(10, 13), Some(vec![7, 1, 9]));
-        assert_eq!(index.list_pages(12, 13), Some(vec![9]));
-        assert_eq!(index.list_pages(9, 13), None);
+        assert_eq!(list_pages(&index, 10, 13), Some(vec![7, 1, 9]));
+        assert_eq!(list_pages(&index, 12, 13), Some(vec![9]));
+        assert_eq!(list_pages(&index, 9, 13), None);
 
         // Transaction 14 has replaced the layers.
-        assert_eq!([index.list_pages(13, 14), index.list_pages(14, 14)], [None, Some(Vec::new())]);
+        assert_eq!(
+            [list_pages(&index, 13, 14), list_pages(&index, 14, 14)],
+            [None, Some(Vec::new())]
+        );
         index.add_changes(14, 15, vec![(15, 2)], 100);
-        assert_eq!([index.list_pages(13, 15), index.list_pages(14, 15)], [None, Some(vec![2])]);
+        assert_eq!([list_pages(&index, 13, 15), list_pages(&index, 14, 15)], [None, Some(vec![2])]);
 
         // The limit drops a part of transaction 16.
         let changes = (1..=256).map(|page_number| (16, page_number)).chain([(17, 300)]);
         index.add_changes(15, 17, changes.collect(), 300);
-        assert_eq!([index.list_pages(15, 17), index.list_pages(16, 17)], [None, Some(vec![300])]);
+        assert_eq!(
+            [list_pages(&index, 15, 17), list_pages(&index, 16, 17)],
+            [None, Some(vec![300])]
+        );
     }
 }

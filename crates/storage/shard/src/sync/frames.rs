@@ -1,7 +1,7 @@
 //! The positions of libSQL's replicas, which count the frames that they have received in a generation.
 //!
-//! There is no WAL to count in. Each response is padded to commit at an even count that stands for its state, or for an
-//! earlier one, from which the next response has some pages more than it needs.
+//! There is no WAL to count in. Each response commits at an even count that stands for its state, or for an earlier one,
+//! from which the next response has some pages more than it needs.
 //!
 //! A client asks for frames until it gets none, which on a busy database would be never. So a *trailer* follows the
 //! commit: one uncommitted frame, which the client counts only until the end of its pull. A request at an odd count
@@ -10,7 +10,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flotilla_pages::Version;
 use serde::{Deserialize, Serialize};
 
 use super::{PageList, SyncPlan};
@@ -22,9 +21,8 @@ const MAX_GENERATION_LAG: u32 = 1 << 16;
 const SUCCESSOR_COUNT: u64 = 16;
 /// A generation ends at twice the database's pages plus this many frames, which truncates each replica's WAL.
 const SURPLUS_FRAME_COUNT: u32 = 16_384;
-/// With this much padding, a response may end at an earlier state's count. Otherwise the padding of a busy database
-/// would grow with its replicas.
-const MAX_EXACT_PADDING_COUNT: u32 = 4;
+/// A response grows by less than this to end at a count that stands for exactly its state.
+const PADDING_LIMIT: u32 = 4;
 /// A lost request leaves its pull open. Beyond this number, a pull may get further frames before it ends.
 const MAX_OPEN_PULL_POSITIONS: usize = 4096;
 
@@ -107,8 +105,10 @@ pub(super) struct FramePositions {
     pub generation: Generation,
     /// The monotonic time before which the generation is never full, so that a distant replica can reach it.
     min_end_time: Duration,
-    /// The earliest state of the replicas at each position. A position without one gets every page.
+    /// The earliest state of the replicas at each position that probably has one.
     targets: BTreeMap<FramePosition, Target>,
+    /// A state that no replica precedes at this or a higher count of the generation.
+    lower_bounds: BTreeMap<FramePosition, u64>,
     /// For each of the two generations, a bit for each count at which a response has ever ended.
     used_counts: [Vec<u64>; 2],
 }
@@ -119,14 +119,43 @@ impl FramePositions {
         let position =
             FramePosition { generation: generation.get_number_for_export(), frame_count: 0 };
         let targets = [(position, Target { transaction_id, replica_count: u32::MAX })].into();
-        Self { generation, min_end_time, targets, used_counts: [vec![1], vec![1]] }
+        let (lower_bounds, used_counts) = (BTreeMap::new(), [vec![1], vec![1]]);
+        let mut positions = Self { generation, min_end_time, targets, lower_bounds, used_counts };
+        positions.bound_unused_counts(transaction_id);
+        positions
     }
 
-    /// Drops the targets that no replica has, and those from before the known changes.
-    pub fn remove_unused(&mut self, first_transaction_id: u64) {
+    /// Drops the targets that no replica has, and what precedes the known changes. `stored_id` is the snapshot's state.
+    pub fn record_snapshot(&mut self, stored_id: u64, first_transaction_id: u64) {
         self.targets.retain(|_, target| {
             target.replica_count > 0 && target.transaction_id >= first_transaction_id
         });
+        self.lower_bounds.retain(|_, id| *id >= first_transaction_id);
+        self.bound_unused_counts(stored_id);
+    }
+
+    /// No later response may have a state before `transaction_id`.
+    fn bound_unused_counts(&mut self, transaction_id: u64) {
+        for (generation, words) in (self.generation.0..=u32::MAX).zip(&self.used_counts) {
+            let last_word = words.last().expect("the count 0 is used");
+            let frame_count = words.len() as u32 * u64::BITS - last_word.leading_zeros();
+            self.lower_bounds.insert(FramePosition { generation, frame_count }, transaction_id);
+        }
+    }
+
+    /// Returns whether a response that was planned in `generation` may still have the state `transaction_id`.
+    pub fn accepts_plan(&self, generation: Generation, transaction_id: u64) -> bool {
+        let last_bound = self.lower_bounds.last_key_value();
+        generation.0 == self.generation.0 && last_bound.is_none_or(|(_, id)| *id <= transaction_id)
+    }
+
+    /// Returns a state that no replica at `position` precedes.
+    fn find_earliest_state(&self, position: FramePosition) -> Option<u64> {
+        let find_lower_bound = || {
+            let first_position = FramePosition { frame_count: 0, ..position };
+            self.lower_bounds.range(first_position..=position).next_back().map(|(_, id)| *id)
+        };
+        self.targets.get(&position).map(|target| target.transaction_id).or_else(find_lower_bound)
     }
 
     fn is_used(&self, position: FramePosition) -> bool {
@@ -142,60 +171,79 @@ impl FramePositions {
         words[index] |= 1 << (position.frame_count % u64::BITS);
     }
 
-    /// Returns the frames that bring a replica to `version`, or `None` if the generation is full. `list_pages` returns
-    /// the changes after a transaction. The error is a plan without frames.
-    pub fn plan_step(
-        &mut self,
+    /// Returns the state whose later changes a replica at `start` needs, or `None` if it needs all pages. The error is a
+    /// plan without frames. `transaction_id` is the newest state.
+    pub fn find_source(
+        &self,
         start: FramePosition,
-        version: &Version,
-        list_pages: impl FnOnce(Option<u64>) -> PageList,
-        max_page_count: u32,
-        now: Duration,
-    ) -> Result<Option<PageList>, SyncPlan> {
-        let source = start.get_last_commit();
+        transaction_id: u64,
+    ) -> Result<Option<u64>, SyncPlan> {
         if start.generation < self.generation.0 {
             // The client aborts if it gets a later generation while it has an uncommitted frame.
-            if !start.is_after_trailer() {
-                return Err(SyncPlan::EndOfGeneration(self.generation.0));
-            }
-            let mut pages = list_pages(None);
-            pages.padding_count = (pages.get_count() + 1) % 2;
-            return Ok(Some(pages));
-        } else if !self.is_used(source) {
+            return match start.is_after_trailer() {
+                true => Ok(None),
+                false => Err(SyncPlan::EndOfGeneration(self.generation.0)),
+            };
+        } else if !self.is_used(start.get_last_commit()) {
             return Err(SyncPlan::ForeignPosition);
         }
-        let source_id = self.targets.get(&source).map(|target| target.transaction_id);
-        if source_id == Some(version.transaction_id) {
-            return Err(SyncPlan::EndOfGeneration(start.generation));
+        match self.find_earliest_state(start.get_last_commit()) {
+            Some(id) if id == transaction_id => Err(SyncPlan::EndOfGeneration(start.generation)),
+            source_id => Ok(source_id),
         }
-        let mut pages = list_pages(source_id);
+    }
+
+    /// Pads `pages`, which bring a replica from `start` to `transaction_id`, and returns their end.
+    pub fn choose_end(
+        &self,
+        start: FramePosition,
+        transaction_id: u64,
+        pages: &mut PageList,
+    ) -> FramePosition {
         let min_count = (start.frame_count + pages.get_count()).next_multiple_of(2);
-        let is_available = |end: &FramePosition| match self.targets.get(end) {
-            Some(target) if end.frame_count - min_count < MAX_EXACT_PADDING_COUNT => {
-                target.transaction_id == version.transaction_id
-            }
-            Some(target) => Some(target.transaction_id) > source_id,
-            None => !self.is_used(*end),
+        let max_count = start.frame_count + pages.get_max_count();
+        let is_exact = |frame_count: &u32| {
+            let end = FramePosition { frame_count: *frame_count, ..start };
+            start.generation < self.generation.0
+                || !self.is_used(end)
+                || self.find_earliest_state(end) == Some(transaction_id)
         };
-        let max_count = match start.is_after_trailer() || now < self.min_end_time {
-            true => u32::MAX,
-            false => version.page_count.saturating_mul(2).saturating_add(SURPLUS_FRAME_COUNT),
-        };
-        let ends = (min_count..=max_count).step_by(2);
-        let mut ends = ends.map(|frame_count| FramePosition { frame_count, ..start });
-        let Some(end) = ends.find(is_available) else { return Ok(None) };
-        pages.padding_count = end.frame_count - start.frame_count - pages.get_count();
-        if pages.get_count() > max_page_count {
-            return Err(SyncPlan::TooManyPages);
+        let mut counts = (min_count..=max_count.min(min_count + PADDING_LIMIT - 1)).step_by(2);
+        let frame_count = counts.find(is_exact).unwrap_or(min_count);
+        pages.pad_to_count(frame_count - start.frame_count);
+        FramePosition { frame_count, ..start }
+    }
+
+    /// Returns whether a response for a database of `page_count` pages should begin a generation instead.
+    pub fn is_full(&self, end: FramePosition, page_count: u32, now: Duration) -> bool {
+        let max_count = page_count.saturating_mul(2).saturating_add(SURPLUS_FRAME_COUNT);
+        end.frame_count > max_count && now >= self.min_end_time
+    }
+
+    /// Returns whether the response needs a trailer.
+    pub fn record_response(
+        &mut self,
+        start: FramePosition,
+        end: FramePosition,
+        transaction_id: u64,
+    ) -> bool {
+        if start.generation < self.generation.0 {
+            return false;
         }
-        if let Some(source) = self.targets.get_mut(&source) {
+        if let Some(source) = self.targets.get_mut(&start.get_last_commit()) {
             source.replica_count = source.replica_count.saturating_sub(1);
         }
-        let new_target = Target { transaction_id: version.transaction_id, replica_count: 0 };
-        let target = self.targets.entry(end).or_insert(new_target);
-        target.replica_count = target.replica_count.saturating_add(1);
+        let earliest_id = match self.is_used(end) {
+            true => self.find_earliest_state(end).map(|id| id.min(transaction_id)),
+            false => Some(transaction_id),
+        };
+        if let Some(transaction_id) = earliest_id {
+            let target =
+                self.targets.entry(end).or_insert(Target { transaction_id, replica_count: 0 });
+            *target =
+                Target { transaction_id, replica_count: target.replica_count.saturating_add(1) };
+        }
         self.mark_as_used(end);
-        pages.commit_before_trailer = Some(end);
-        Ok(Some(pages))
+        true
     }
 }

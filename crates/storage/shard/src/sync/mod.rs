@@ -4,16 +4,17 @@
 
 mod change_index;
 mod frames;
+mod page_list;
 
 use std::sync::Arc;
 
 use flotilla_format::{Change, DatabaseId, DatabaseName};
-use flotilla_pages::Version;
 use serde::{Deserialize, Serialize};
 
 use self::change_index::ChangeIndex;
 pub use self::frames::FramePosition;
 use self::frames::{FIRST_GENERATION_BITS, FramePositions, Generation, OpenPulls};
+pub use self::page_list::PageList;
 use crate::database::Database;
 use crate::shard::ShardState;
 use crate::{Shard, ShardError, VersionChoice, VersionPin};
@@ -42,33 +43,12 @@ pub enum ReplicaPosition {
     Frames(FramePosition),
 }
 
-/// The pages of one response, in their order. The first page is repeated as padding.
-#[derive(Default)]
-pub struct PageList {
-    padding_count: u32,
-    /// Ascending, or `None` for all pages.
-    selection: Option<Vec<u32>>,
-    selected_count: u32,
-    commit_before_trailer: Option<FramePosition>,
-}
-
-impl PageList {
-    /// Returns whether an uncommitted frame must follow the pages.
-    pub fn has_trailer(&self) -> bool {
-        self.commit_before_trailer.is_some()
-    }
-
-    pub fn get_count(&self) -> u32 {
-        self.padding_count + self.selected_count
-    }
-
-    /// Returns the page numbers from `start_index` on, which never decrease.
-    pub fn iterate_from(&self, start_index: u32) -> impl Iterator<Item = u32> {
-        (start_index..self.get_count()).map(|index| match index.checked_sub(self.padding_count) {
-            None => 1,
-            Some(index) => self.selection.as_ref().map_or(index + 1, |pages| pages[index as usize]),
-        })
-    }
+/// The work that one plan may cause.
+#[derive(Clone, Copy)]
+pub struct SyncLimits {
+    pub max_page_count: u32,
+    /// The recent changes that it may search.
+    pub max_change_count: usize,
 }
 
 /// It may be shown after `Shard::wait_until_durable`.
@@ -77,6 +57,8 @@ pub enum SyncPlan {
     Pages { pin: Arc<VersionPin>, revision: Revision, pages: PageList },
     /// The pages exceed `max_page_count`.
     TooManyPages,
+    /// The search would exceed `max_change_count`.
+    TooManyChanges,
     /// The replica has all frames of its generation, and continues if this one is higher.
     EndOfGeneration(u32),
     /// No owner of this database has issued the position.
@@ -94,32 +76,27 @@ pub(crate) struct SyncState {
     open_pulls: OpenPulls,
 }
 
-impl SyncState {
-    /// Returns the pages of `version` that have changed after `transaction_id`, or all of them.
-    fn list_pages(
-        &self,
-        version: &Version,
-        stored_id: u64,
-        transaction_id: Option<u64>,
-    ) -> PageList {
-        let select_pages = |id: u64| {
-            let mut pages = self.index.list_pages(id, stored_id)?;
-            pages.extend(version.list_changes(id).into_iter().map(|(_, page_number)| page_number));
-            pages.retain(|page_number| *page_number <= version.page_count);
-            // A response needs a page to commit a new size with.
-            pages.push(1);
-            pages.sort_unstable();
-            pages.dedup();
-            Some(pages)
+/// What a plan takes from the shard's state, so that it can list the pages without that lock.
+struct Source {
+    pin: Arc<VersionPin>,
+    revision: Revision,
+    generation: Generation,
+    /// The replica's state, and the later changes that are in layers. It is `None` if the replica needs all pages.
+    changes: Option<(u64, Vec<u32>)>,
+}
+
+impl Source {
+    fn list_pages(&mut self) -> Result<PageList, ShardError> {
+        let version = self.pin.get_version().ok_or(ShardError::Stopped)?;
+        let changed_pages = match self.changes.take() {
+            Some((id, _)) if id == version.transaction_id => return Ok(PageList::create_empty()),
+            Some((id, mut pages)) => {
+                pages.extend(version.list_changes(id).into_iter().map(|(_, number)| number));
+                Some(pages)
+            }
+            None => None,
         };
-        let selection = match transaction_id {
-            Some(id) if id == version.transaction_id => Some(Vec::new()),
-            id => id.filter(|id| *id < version.transaction_id).and_then(select_pages),
-        };
-        // The page that stands for an empty database counts.
-        let selected_count =
-            selection.as_ref().map_or(version.page_count.max(1), |pages| pages.len() as u32);
-        PageList { selection, selected_count, ..PageList::default() }
+        Ok(PageList::new(changed_pages, version.page_count))
     }
 }
 
@@ -146,7 +123,7 @@ impl Database {
         let first_id = sync.index.get_first_transaction_id();
         sync.inherited_commits.retain(|commit| commit.transaction_id >= first_id);
         sync.inherited_commits.shrink_to_fit();
-        sync.frames.iter_mut().for_each(|frames| frames.remove_unused(first_id));
+        sync.frames.iter_mut().for_each(|frames| frames.record_snapshot(transaction_id, first_id));
         self.sync = Some(sync);
     }
 
@@ -200,13 +177,13 @@ impl Shard {
         name: &DatabaseName,
         id: DatabaseId,
         mut position: ReplicaPosition,
-        max_page_count: u32,
+        limits: SyncLimits,
     ) -> Result<SyncPlan, ShardError> {
         let offset = self.compute_generation_offset();
         if let ReplicaPosition::Frames(position) = &mut position {
             position.generation = position.generation.wrapping_sub(offset);
         }
-        Ok(match self.plan_without_offset(name, id, position, max_page_count)? {
+        Ok(match self.plan_without_offset(name, id, position, limits)? {
             SyncPlan::EndOfGeneration(generation) => {
                 SyncPlan::EndOfGeneration(generation.saturating_add(offset))
             }
@@ -219,15 +196,61 @@ impl Shard {
         name: &DatabaseName,
         id: DatabaseId,
         position: ReplicaPosition,
-        max_page_count: u32,
+        limits: SyncLimits,
     ) -> Result<SyncPlan, ShardError> {
+        loop {
+            let mut source = match self.find_source(name, id, position, limits.max_change_count)? {
+                Ok(source) => source,
+                Err(plan) => return Ok(plan),
+            };
+            let mut pages = source.list_pages()?;
+            let Source { pin, revision, generation, .. } = source;
+            let ReplicaPosition::Frames(start) = position else {
+                return Ok(match pages.get_count() > limits.max_page_count {
+                    true => SyncPlan::TooManyPages,
+                    false => SyncPlan::Pages { pin, revision, pages },
+                });
+            };
+            let mut state = self.lock_if_serving()?;
+            let Some(SyncState { frames: Some(frames), open_pulls, .. }) =
+                state.get_database(name, id)?.sync.as_deref_mut()
+            else {
+                continue;
+            };
+            if !frames.accepts_plan(generation, pin.transaction_id) {
+                continue;
+            }
+            let end = frames.choose_end(start, pin.transaction_id, &mut pages);
+            let now = self.context.runtime.get_monotonic_time();
+            if !start.is_after_trailer() && frames.is_full(end, pin.page_count, now) {
+                let generation = self.begin_generation(&mut state, name, id)?;
+                return Ok(SyncPlan::EndOfGeneration(generation.0));
+            } else if pages.get_count() > limits.max_page_count {
+                return Ok(SyncPlan::TooManyPages);
+            }
+            pages.has_trailer = frames.record_response(start, end, pin.transaction_id);
+            if pages.has_trailer {
+                open_pulls.add_pull(end);
+            }
+            return Ok(SyncPlan::Pages { pin, revision, pages });
+        }
+    }
+
+    /// The inner error is a plan without pages.
+    fn find_source(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        position: ReplicaPosition,
+        max_change_count: usize,
+    ) -> Result<Result<Source, SyncPlan>, ShardError> {
         let (runtime, mut state) = (&self.context.runtime, self.lock_if_serving()?);
         let database = state.get_database(name, id)?;
         let stored_generation = Generation(database.metadata.sync_generation);
         let needs_generation = match position {
             ReplicaPosition::Revision(_) => database.sync.is_none(),
             ReplicaPosition::Frames(position) if !stored_generation.may_follow(position) => {
-                return Ok(SyncPlan::ForeignPosition);
+                return Ok(Err(SyncPlan::ForeignPosition));
             }
             ReplicaPosition::Frames(_) => {
                 database.sync.as_ref().is_none_or(|sync| sync.frames.is_none())
@@ -238,47 +261,42 @@ impl Shard {
         }
         let database = state.get_database(name, id)?;
         let (commit, stored_id) = (database.identify_commit(), database.stored.transaction_id);
-        let pin = self.create_pin(&mut state, name, id, VersionChoice::Logged)?;
-        let version = pin.get_version().ok_or(ShardError::Stopped)?;
-        let database = state.get_database(name, id)?;
+        let generation = Generation(database.metadata.sync_generation);
+        let version = database.get_logged_version();
+        let unstored_count = (version.get_changed_bytes() / u64::from(version.page_size)) as usize;
         let sync = database.sync.as_deref_mut().expect("the database has a generation");
         let issuer_id = *sync.id.get_or_insert_with(|| runtime.generate_random_u64());
-        let pages = match position {
+        let source_id = match position {
             ReplicaPosition::Revision(revision) => {
                 let is_ancestor = |revision: &Revision| {
                     revision.database_id == id
+                        && revision.commit.transaction_id <= commit.transaction_id
                         && (revision.issuer_id == issuer_id
                             || sync.inherited_commits.binary_search(&revision.commit).is_ok())
                 };
-                let transaction_id =
-                    revision.filter(is_ancestor).map(|revision| revision.commit.transaction_id);
-                Some(sync.list_pages(&version, stored_id, transaction_id))
+                revision.filter(is_ancestor).map(|revision| revision.commit.transaction_id)
             }
-            ReplicaPosition::Frames(position) => {
-                let mut frames = sync.frames.take().expect("the generation has begun");
-                let list_pages =
-                    |transaction_id| sync.list_pages(&version, stored_id, transaction_id);
-                let now = runtime.get_monotonic_time();
-                let step = frames.plan_step(position, &version, list_pages, max_page_count, now);
-                sync.frames = Some(frames);
-                match step {
-                    Ok(pages) => pages,
-                    Err(plan) => return Ok(plan),
+            ReplicaPosition::Frames(start) => {
+                let frames = sync.frames.as_ref().expect("the generation has begun");
+                match frames.find_source(start, commit.transaction_id) {
+                    Ok(source_id) => source_id,
+                    Err(plan) => return Ok(Err(plan)),
                 }
             }
         };
-        if let Some(commit) = pages.as_ref().and_then(|pages| pages.commit_before_trailer) {
-            sync.open_pulls.add_pull(commit);
-        }
-        Ok(match pages {
-            Some(pages) if pages.get_count() > max_page_count => SyncPlan::TooManyPages,
-            Some(pages) => SyncPlan::Pages {
-                pin,
-                revision: Revision { database_id: id, commit, issuer_id },
-                pages,
-            },
-            None => SyncPlan::EndOfGeneration(self.begin_generation(&mut state, name, id)?.0),
-        })
+        let changes =
+            match source_id.and_then(|id| Some((id, sync.index.list_pages(id, stored_id)?))) {
+                Some((id, pages))
+                    if id != commit.transaction_id
+                        && pages.len() + unstored_count > max_change_count =>
+                {
+                    return Ok(Err(SyncPlan::TooManyChanges));
+                }
+                changes => changes.map(|(id, pages)| (id, pages.collect())),
+            };
+        let pin = self.create_pin(&mut state, name, id, VersionChoice::Logged)?;
+        let revision = Revision { database_id: id, commit, issuer_id };
+        Ok(Ok(Source { pin, revision, generation, changes }))
     }
 
     /// A generation has positions in only one `FramePositions`, so it is logged before the first.

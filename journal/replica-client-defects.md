@@ -1,0 +1,20 @@
+# Defects of the replica clients that no server can see
+
+Captured with `@tursodatabase/sync` 0.7.1 and `@libsql/client` 0.18.0. Each has an expected-failure test in `tests/clients/javascript/replica-writes.test.ts`, and the last in `crates/flotilla/tests/client_port/replicas.rs`.
+Those that the server can see are [refused](turso-push.md).
+
+| Program | Its requests | A correct program with the same requests |
+|---|---|---|
+| Turso: files restored from a backup, then an `INSERT` and a push | `SELECT pull_gen, change_id FROM turso_sync_last_change_id WHERE client_id = ?`, and no change, since the new one has an id that was pushed | A push without new writes |
+| Turso: `ALTER TABLE ... RENAME`, `CREATE VIEW` or `CREATE TRIGGER` | No step for it | The program without that statement |
+| Turso: `CREATE TABLE u AS SELECT * FROM t` | `CREATE TABLE IF NOT EXISTS u (id INT, a, b);`, and no row | That `CREATE TABLE` |
+| Turso: an upsert that sets the key `'a'` to `'z'` | `INSERT INTO "t"("a", "b") VALUES ('z', 1) ON CONFLICT("a") DO UPDATE ...` | An insert of `'z'` |
+| libSQL: `execute("BEGIN")`, `execute("DELETE ...")` | `BEGIN;`, then `ROLLBACK;` with `close`, then the `DELETE` on a new stream. The client's pool rolls back a connection that returns to it, also on a local file | `BEGIN`, `ROLLBACK`, `DELETE` |
+| libSQL: a script with `PRAGMA busy_timeout = 5` | None. Its parser takes a script with an unsupported statement for a read. The next sync is `GET /sync/G/1/129` | A sync without the script |
+| libSQL: a local write and `PRAGMA wal_checkpoint(TRUNCATE)` | None, and the WAL then has no frame to compare | The same |
+| libSQL: a write after a local `VACUUM` | The write, and a pull whose first frame conflicts. The write's requests name no position, and precede the pull | A write whose pull loses its response |
+| libSQL 0.9.10 to 0.9.15: a sync after one that failed between its two requests | `GET /sync/G/N` at the odd count after the trailer | The second request of any pull |
+
+For the script, an uncommitted frame in answer to each idle poll would make the next sync fail instead of the next one with changes. The write would be lost as before, and each poll would take two requests and the file's write lock.
+
+For the old versions, an open pull could expire. But a retry can come within milliseconds, and the second request of a large pull after many seconds.

@@ -1,0 +1,48 @@
+# Turso's push
+
+The client sends its changed rows as one batch: `BEGIN IMMEDIATE`, a `CREATE TABLE` of its progress table, a statement for each row, its progress, and `COMMIT`. Each step has only the condition that a transaction is open.
+So a failed step skipped nothing, and the rest committed. The engine recognizes the batch by its second step. All statements below were captured from `@tursodatabase/sync` 0.7.1.
+
+## Failures
+
+The first failure rolls back, and the client's conditions skip the rest. Aborting the transaction instead would repeat the message in each of 100,000 steps.
+The client ignores *any* error of an `ADD COLUMN` step, so a rollback there would look like a success. The next step reports that error instead.
+
+## Foreign key actions
+
+`REPLACE` of a parent arrives as `DELETE` and `INSERT`. With foreign keys on in the replica, the rows that its actions changed follow as steps of their own.
+
+| Option | Result |
+|---|---|
+| Refuse a push in which an action changes a row | The replica keeps the change in its log, so it could never push again |
+| Turn the keys off, and check the children before the commit | A scan of each child table for each push |
+| SQLite's `SQLITE_FkNoAction` | It still runs the actions that the schema has cached |
+| **Compile no action, and defer each key** | Exactly the replica's rows. An orphan fails the push, and the replica can correct it and push again |
+
+## Statements that mean something else on the server
+
+| In the replica | Sent | Decision |
+|---|---|---|
+| `UPDATE` or `DELETE` without a primary key | `WHERE rowid = ?` | Refused |
+| `UPDATE t SET code = 'b'` on the key `'a'` | `SET "code" = 'b' WHERE "code" = 'b'` | Refused if no row matches |
+| NULL in a key | `WHERE "b" = NULL`. Later versions send `IS` | Refused |
+| A write, then `DROP COLUMN` | The old values under the new columns' names, by index | Refused if the index of a named column changes |
+| `CREATE TABLE u AS ...`, `DROP TABLE t`, `RENAME` | An empty `u` without a key, and the `DROP` | Refused |
+| A request that arrives after its retry | Progress that is not above the stored one | Refused |
+
+For rowids, the first idea was a `VACUUM` that keeps them. But a pushed `INSERT` has no rowid, so any other writer's insert shifts them too, as does a deleted last row or a restore.
+A push names no revision and a pull no client, so the server cannot tell when rowids agree. This refusal breaks programs whose only writer was one replica.
+
+An `UPDATE` or `DELETE` of a row that another writer has deleted succeeds: that equals the order in which the push came first.
+
+## Restores
+
+The progress table is in the database's pages, so a restore set it back.
+
+| Option | Result |
+|---|---|
+| Write the rows back in a second commit | A crash or a push between the two repeats the changes |
+| Edit the file on the node that runs the restore | It needs scratch space for the whole file, and misses a push during the upload |
+| **The owner runs the SQL on the uploaded pages, under the write lock** | The changed pages join the restore's one commit |
+
+If either state is damaged, the restore goes on without the rows and logs a warning, since it is the remedy for damage.
