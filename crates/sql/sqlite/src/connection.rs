@@ -376,6 +376,7 @@ impl Connection {
 
     /// Replaces the state of the connection's previous user.
     pub fn load_session(&self, session: &Session) -> Result<(), Error> {
+        debug_assert_eq!(self.context.with_state(|state| state.initial_foreign_keys), 0);
         let settings = self.read_settings()?;
         for (index, name) in SETTING_NAMES.iter().enumerate() {
             let value = (session.settings >> index) & 1;

@@ -100,15 +100,25 @@ unsafe extern "C" fn authorize(
         };
         decision = refusal.map_or(decision, Decision::Deny);
     }
+    let has_argument = |index, text: &[u8]| {
+        get_argument(index).is_some_and(|argument| argument.eq_ignore_ascii_case(text))
+    };
+    let assigns_foreign_keys =
+        matches!(decision, Decision::ApplySetting) && has_argument(0, b"foreign_keys");
+    // SAFETY: The handle is open.
+    let is_autocommit = || unsafe { ffi::sqlite3_get_autocommit(context.handle.get()) } != 0;
+    // It would outlast the `RESUME` of a later transaction, which ends with that transaction.
+    if assigns_foreign_keys && has_argument(1, b"suspend") && is_autocommit() {
+        let reason = "PRAGMA foreign_keys = SUSPEND needs a transaction; use OFF outside one";
+        decision = Decision::Deny(reason.to_owned());
+    }
     match decision {
         Decision::ApplySetting if !context.cancellation.try_begin_commit() => {
             context.set_cause(Error::Timeout);
             ffi::SQLITE_DENY
         }
         Decision::Allow | Decision::ApplySetting => {
-            if matches!(decision, Decision::ApplySetting)
-                && get_argument(0).is_some_and(|name| name.eq_ignore_ascii_case(b"foreign_keys"))
-            {
+            if assigns_foreign_keys {
                 // SAFETY: The handle is open, and an assignment has a value.
                 unsafe {
                     extension::flotilla_record_foreign_key_assignment(

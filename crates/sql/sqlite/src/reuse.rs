@@ -144,10 +144,12 @@ impl Connection {
         Ok(())
     }
 
-    /// Drops the snapshot, and moves the memory to `account`.
+    /// Drops the snapshot and what the last transaction has left, and moves the memory to `account`. Every
+    /// connection passes here on its way to another stream.
     pub fn detach(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {
         let reuse = self.get_reuse();
         assert_ne!(reuse, Reuse::Never, "the connection must be closed");
+        self.reset_foreign_key_state()?;
         self.context.file.borrow_mut().set_snapshot(None);
         if reuse == Reuse::EqualSchema {
             self.evict_statements(self.initial_memory_bytes + MAX_SHARED_STATEMENT_BYTES);

@@ -120,7 +120,7 @@ fn assert_cancellation_is_atomic(setup: &[&str], sql: &str, state_query: &str) {
 fn cancelled_pragma_has_no_effect() {
     for (sql, state_query) in [
         ("PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys"),
-        ("PRAGMA foreign_keys = SUSPEND", "PRAGMA foreign_keys"),
+        ("PRAGMA foreign_keys = NO", "PRAGMA foreign_keys"),
         ("EXPLAIN PRAGMA recursive_triggers = ON", "PRAGMA recursive_triggers"),
         ("PRAGMA case_sensitive_like = ON", "SELECT 'a' LIKE 'A'"),
         ("PRAGMA analysis_limit(5)", "PRAGMA analysis_limit"),

@@ -121,6 +121,24 @@ fn replay_that_rolls_back_leaves_foreign_keys_on() {
 }
 
 #[test]
+fn replayed_suspension_changes_no_other_stream() {
+    // A busy machine can make one run too slow for a replay.
+    for _ in 0..10 {
+        for (own_value, change, other_value) in [("1", "SUSPEND", "0"), ("0", "RESUME", "1")] {
+            let mut client = Client::new();
+            client.execute_all(SCHEMA);
+            let mut other_client = client.open_stream();
+            other_client.execute(&format!("PRAGMA foreign_keys = {other_value}"));
+            client.execute(&format!("PRAGMA foreign_keys = {own_value}"));
+            client.volume.set_uploads_paused(true);
+            client.execute("DELETE FROM t");
+            client.execute_all(&["BEGIN IMMEDIATE", &format!("PRAGMA foreign_keys = {change}")]);
+            assert_eq!(other_client.execute("PRAGMA foreign_keys"), other_value, "{change}");
+        }
+    }
+}
+
+#[test]
 fn explained_pragma_leaves_no_statement_without_its_checks() {
     const INSERT: &str = "INSERT INTO t VALUES (-1, 0)";
     check_other_streams(

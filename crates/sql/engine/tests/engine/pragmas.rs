@@ -193,3 +193,11 @@ fn deferral_before_a_transaction_survives_on_a_stream_with_temporary_state() {
         assert_eq!(client.execute("PRAGMA defer_foreign_keys"), "1", "{setup}");
     }
 }
+
+/// A later transaction's `RESUME` would end with that transaction, and leave the keys off.
+#[test]
+fn suspension_outside_a_transaction_is_refused() {
+    let mut client = Client::new();
+    assert_starts_with(client.execute_error("PRAGMA foreign_keys = 'Suspend'"), "SQLITE_AUTH");
+    assert_eq!(client.execute("PRAGMA foreign_keys"), "1");
+}
