@@ -29,6 +29,7 @@ mod page_file;
 mod page_map;
 #[allow(unsafe_code)]
 mod prefetch;
+mod python_pattern;
 mod read_set;
 #[allow(unsafe_code)]
 mod regexp;

@@ -8,6 +8,7 @@ use std::{ptr, slice};
 use regex_automata::Input;
 use regex_automata::meta::{Cache, Regex};
 use regex_automata::nfa::thompson::{self, NFA, State, WhichCaptures};
+use regex_automata::util::look::Look;
 use regex_syntax::ast::parse::Parser;
 use regex_syntax::hir::Hir;
 use regex_syntax::hir::translate::TranslatorBuilder;
@@ -17,7 +18,7 @@ use crate::extension::flotilla_charge_work;
 use crate::handle::MAX_PATTERN_BYTES;
 use crate::meter::Charge;
 use crate::regexp_cost::estimate_translation;
-use crate::{Error, scope};
+use crate::{Error, python_pattern, scope};
 
 /// The limits on an automaton, and on the cache of a lazy DFA. Each is charged in full, so the larger applies only
 /// to patterns that need it.
@@ -40,6 +41,7 @@ struct CompiledPattern {
     automaton: NFA,
     regex: Regex,
     cache: Cache,
+    is_python: bool,
     _charge: Option<Charge>,
 }
 
@@ -49,9 +51,6 @@ fn create_pattern_error(cause: impl Display) -> Error {
 
 /// Returns the expression, with the charge for its memory.
 fn parse_pattern(pattern: &[u8]) -> Result<(Hir, Option<Charge>), Error> {
-    if pattern.len() > MAX_PATTERN_BYTES {
-        return Err(create_pattern_error(format!("it is longer than {MAX_PATTERN_BYTES} bytes")));
-    }
     let pattern = String::from_utf8_lossy(pattern);
     let tree = Parser::new().parse(&pattern).map_err(create_pattern_error)?;
     let cost = estimate_translation(&pattern, &tree);
@@ -77,7 +76,19 @@ fn estimate_search_bytes(automaton: &NFA, regex: &Regex, size_limit: usize) -> u
 
 impl CompiledPattern {
     fn compile(pattern: &[u8]) -> Result<Self, Error> {
-        let (expression, _expression_charge) = parse_pattern(pattern)?;
+        if pattern.len() > MAX_PATTERN_BYTES {
+            return Err(create_pattern_error(format!(
+                "it is longer than {MAX_PATTERN_BYTES} bytes"
+            )));
+        }
+        let is_python = pattern.starts_with(python_pattern::PREFIX.as_bytes());
+        let (expression, _expression_charge) = match is_python {
+            true => {
+                let pattern = python_pattern::translate_pattern(&String::from_utf8_lossy(pattern));
+                parse_pattern(pattern.map_err(create_pattern_error)?.as_bytes())?
+            }
+            false => parse_pattern(pattern)?,
+        };
         let mut charge = scope::get_meter().map(Charge::new);
         for size_limit in SIZE_LIMITS {
             let build_bytes = MAX_AUTOMATON_COUNT * size_limit;
@@ -104,7 +115,7 @@ impl CompiledPattern {
                     charge.grow(size_bytes)?;
                 }
                 let cache = regex.create_cache();
-                return Ok(Self { automaton, regex, cache, _charge: charge });
+                return Ok(Self { automaton, regex, cache, is_python, _charge: charge });
             }
         }
         let size_limit = SIZE_LIMITS[1];
@@ -116,8 +127,11 @@ impl CompiledPattern {
     /// Returns `None` once `charge_work` has returned false.
     fn match_text(&mut self, text: &[u8], charge_work: impl Fn(usize) -> bool) -> Option<bool> {
         let max_work = self.automaton.states().len() * text.len();
-        if max_work > MAX_UNINTERRUPTED_WORK {
-            return simulate_automaton(&self.automaton, text, charge_work);
+        if max_work > MAX_UNINTERRUPTED_WORK
+            || self.is_python
+                && python_pattern::has_other_assertions(self.automaton.look_set_any(), text)
+        {
+            return simulate_automaton(self, text, charge_work);
         }
         let input = Input::new(text).earliest(true);
         charge_work(max_work)
@@ -125,13 +139,17 @@ impl CompiledPattern {
     }
 }
 
-/// Follows all paths of `automaton` at once. Returns `None` once `charge_work` has returned false.
+/// Follows all paths of the automaton at once. Returns `None` once `charge_work` has returned false.
 fn simulate_automaton(
-    automaton: &NFA,
+    CompiledPattern { automaton, is_python, .. }: &CompiledPattern,
     text: &[u8],
     charge_work: impl Fn(usize) -> bool,
 ) -> Option<bool> {
     const WORK_PER_STATE: usize = 8;
+    let match_assertion = |look: Look, offset| match is_python {
+        true => python_pattern::match_assertion(look, text, offset),
+        false => automaton.look_matcher().matches(look, text, offset),
+    };
     let mut last_visit_offsets = vec![usize::MAX; automaton.states().len()];
     let (mut states, mut next_states) = (vec![automaton.start_unanchored()], Vec::new());
     for offset in 0..=text.len() {
@@ -148,9 +166,7 @@ fn simulate_automaton(
                 State::Sparse(transitions) => next_states.extend(transitions.matches(text, offset)),
                 State::Dense(transitions) => next_states.extend(transitions.matches(text, offset)),
                 State::Look { look, next } => {
-                    states.extend(
-                        automaton.look_matcher().matches(*look, text, offset).then_some(*next),
-                    );
+                    states.extend(match_assertion(*look, offset).then_some(*next));
                 }
                 State::Union { alternates } => states.extend(alternates),
                 State::BinaryUnion { alt1, alt2 } => states.extend([alt1, alt2]),
@@ -328,7 +344,7 @@ mod tests {
             let regex = Regex::builder().configure(config).build(&pattern).unwrap();
             for text in texts {
                 let expected = Some(regex.is_match(&text));
-                let is_match = simulate_automaton(&compiled.automaton, text.as_bytes(), |_| true);
+                let is_match = simulate_automaton(&compiled, text.as_bytes(), |_| true);
                 prop_assert_eq!(is_match, expected, "{:?}", text);
                 prop_assert_eq!(compiled.match_text(text.as_bytes(), |_| true), expected, "{:?}", text);
             }
