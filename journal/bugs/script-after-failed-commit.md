@@ -44,3 +44,9 @@ The rule excluded only texts that end a transaction. Now a script must begin wit
 |---|---|---|
 | SQLAlchemy's pool gives the connection to another session, which fails once, visibly | That session sends the same requests as a program that repairs its transaction and commits again. Starting afresh would commit only the repair, and report success. So would undoing the cause, and for a plain repeated `commit()` too. That silent loss is worse than one error | `test_aborted_transaction_fails_no_later_session` |
 | A script in an aborted transaction runs nothing, without an error, if the owner has not yet failed its `COMMIT`. By the code, that includes a `COMMIT` that never reached the owner | Running it would commit a part of a transaction, and the client hides the error | `test_script_in_an_aborted_transaction_runs_or_fails` |
+
+## It returned, and was fixed again
+
+A model audit found that 0.5.0 had removed this fix with its test, because the rule also matched Rust's `execute`. It now applies only to a sender whose header names Python's package, which is the one that hides the refusal.
+The end of the baton's nonce records the failed `COMMIT`, so the baton is consumed as any other. After a constraint has failed the `COMMIT`, the script runs too, but the transaction stays aborted: if the script was a repair, the next `commit()` must not succeed.
+The tests are `script_runs_after_a_failed_commit_if_its_client_would_hide_the_error` and the restored one with the real client. A `COMMIT` whose response is lost, or that an entry node refuses, leaves no record.

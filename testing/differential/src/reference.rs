@@ -77,6 +77,12 @@ impl Reference {
             | rusqlite::Error::SqlInputError { msg: message, .. } => message,
             error => error.to_string(),
         });
+        // Unlike SQLite, the server rolls back a transaction whose commit fails on a deferred key.
+        if ["COMMIT", "END", "RELEASE"].iter().any(|keyword| sql.starts_with(keyword))
+            && result.as_ref().is_err_and(|message| message.starts_with("FOREIGN KEY"))
+        {
+            self.connection.execute_batch("ROLLBACK").map_err(|error| error.to_string())?;
+        }
         if let Err(cause) = &result
             && was_in_transaction
             && !self.is_in_transaction()

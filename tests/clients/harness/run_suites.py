@@ -39,7 +39,17 @@ SUITES = {
     "vector-stores": ("javascript", [*NODE, "vector-stores.test.ts"]),
     "browser": ("javascript", [*NODE, "browser.test.ts"]),
     "python-functions": ("python", [*PYTEST, "test_functions.py"]),
-    "python": ("python", [*PYTEST, "test_libsql.py", "test_serverless.py", "test_sqlalchemy.py"]),
+    "python": (
+        "python",
+        [
+            *PYTEST,
+            "test_libsql.py",
+            "test_serverless.py",
+            "test_sqlalchemy.py",
+            "test_client_defects.py",
+        ],
+    ),
+    "javascript-defects": ("javascript", [*NODE, "client-defects.test.ts"]),
     "python-version-1": ("python", [*PYTEST, "test_version_1.py"]),
     "rust": ("rust", [*CARGO_TEST, "--test", "libsql"]),
     "javascript-failover": ("javascript", [*NODE, "failover.test.ts"]),

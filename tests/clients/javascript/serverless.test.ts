@@ -29,6 +29,25 @@ async function createMigratedDatabase() {
   return { database, connection, observer: createObserver(database) };
 }
 
+for (const [name, scripts] of Object.entries({
+  script: ["BEGIN; DELETE FROM authors; DELETE FROM missing; COMMIT"],
+  COMMIT: [
+    "CREATE TABLE books (author_id REFERENCES authors DEFERRABLE INITIALLY DEFERRED)",
+    "BEGIN; INSERT INTO books VALUES (9)",
+    "COMMIT;",
+  ],
+})) {
+  test(`a write after a failed ${name} joins no transaction`, async () => {
+    const { connection, observer } = await createMigratedDatabase();
+    await assert.rejects(async () => {
+      for (const script of scripts) await connection.exec(script);
+    }, /no such table|FOREIGN KEY/);
+    await assert.rejects(connection.exec("INSERT INTO authors VALUES (2, 'b')"), /ROLLBACK/);
+    await connection.exec("BEGIN; INSERT INTO authors VALUES (3, 'c'); COMMIT");
+    assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a", "c"]);
+  });
+}
+
 test("prepared statements bind values and report changes", async () => {
   const { connection } = await createMigratedDatabase();
   const insert = await connection.prepare("INSERT INTO authors (name) VALUES (?)");

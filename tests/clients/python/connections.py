@@ -11,6 +11,7 @@ import libsql
 from fixture import Database
 from sqlalchemy import Engine, create_engine
 
+ABORTING_INSERT = "INSERT INTO items VALUES (0) RETURNING zeroblob(30000000)"
 PARENT_AND_CHILD = [
     "CREATE TABLE parent (id INTEGER PRIMARY KEY, name TEXT)",
     "CREATE TABLE child (parent_id INTEGER REFERENCES parent (id) ON DELETE CASCADE)",

@@ -1,7 +1,7 @@
 import contextlib
 
 import pytest
-from connections import PARENT_AND_CHILD, connect, start_lossy_proxy
+from connections import ABORTING_INSERT, PARENT_AND_CHILD, connect, start_lossy_proxy
 from fixture import Database, create_database
 
 MIGRATION = """
@@ -159,3 +159,34 @@ def test_rollback_undoes_a_write_after_the_conflict_clause_of_a_cursor(database:
         connection.execute("INSERT INTO items VALUES (1)")
     connection.rollback()
     assert connect(database).execute("SELECT value FROM items").fetchall() == []
+
+
+@pytest.mark.parametrize("suffix", ["", "BEGIN; DELETE FROM items; DELETE FROM missing; COMMIT;"])
+def test_script_runs_after_the_commit_of_an_aborted_transaction(
+    database: Database, suffix: str
+) -> None:
+    connection = connect(database)
+    connection.execute("CREATE TABLE items (value NOT NULL)")
+    connection.execute("INSERT INTO items VALUES (0)")
+    with pytest.raises(ValueError, match="response"):
+        connection.execute(ABORTING_INSERT).fetchall()
+    with pytest.raises(ValueError, match="ROLLBACK"):
+        connection.commit()
+    connection.executescript(f"INSERT INTO items VALUES (1);{suffix}")
+    assert not connection.in_transaction
+    connection.commit()
+    assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]
+
+
+def test_script_after_a_deferred_violation_runs_and_repairs_nothing(database: Database) -> None:
+    connection = connect(database)
+    connection.executescript("""
+        CREATE TABLE parent (id INTEGER PRIMARY KEY);
+        CREATE TABLE child (parent_id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+    """)
+    with pytest.raises(ValueError, match="FOREIGN KEY"), connection:
+        connection.execute("INSERT INTO child VALUES (7)")
+    connection.executescript("INSERT INTO parent VALUES (7);")
+    assert connect(database).execute("SELECT id FROM parent").fetchall() == [(7,)]
+    with pytest.raises(ValueError, match="ROLLBACK"):
+        connection.commit()

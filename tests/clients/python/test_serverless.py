@@ -34,3 +34,16 @@ def test_text_with_unicode_line_breaks_is_read(database: Database) -> None:
     connection = turso_serverless.connect(database.urls[0], auth_token=database.token)
     text = "a\x85\u2028\u2029b"
     assert connection.execute(f"SELECT '{text}'").fetchall() == [(text,)]
+
+
+def test_write_after_a_failed_script_joins_no_transaction(database: Database) -> None:
+    connection = turso_serverless.connect(
+        database.urls[0], auth_token=database.token, isolation_level=None
+    )
+    connection.execute("CREATE TABLE items (value)")
+    with pytest.raises(turso_serverless.Error, match="no such table"):
+        connection.executescript("BEGIN; INSERT INTO items VALUES (1); DELETE FROM missing; COMMIT")
+    with pytest.raises(turso_serverless.Error, match="ROLLBACK"):
+        connection.execute("INSERT INTO items VALUES (2)")
+    connection.execute("ROLLBACK")
+    assert connection.execute("SELECT * FROM items").fetchall() == []

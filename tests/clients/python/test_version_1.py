@@ -7,7 +7,7 @@ import libsql_client
 import pytest
 from django.conf import settings
 from django.core.management import call_command
-from django.db import connection, transaction
+from django.db import connection, connections, transaction
 from django.db.models import F
 from fixture import Database
 
@@ -32,7 +32,9 @@ def test_django_libsql_backend_is_refused_where_it_would_lose_writes(database: D
         client.execute("INSERT INTO auth_group VALUES (1, 'old')")
     backend = {"ENGINE": "django_libsql", "NAME": database.urls[0], "AUTH_TOKEN": database.token}
     applications = ["django.contrib.contenttypes", "django.contrib.auth"]
-    settings.configure(DATABASES={"default": backend}, INSTALLED_APPS=applications)
+    socket_backend = backend | {"NAME": database.urls[0].replace("http", "ws")}
+    databases = {"default": backend, "socket": socket_backend}
+    settings.configure(DATABASES=databases, INSTALLED_APPS=applications)
     django.setup()
     from django.contrib.auth.models import Group
 
@@ -41,11 +43,16 @@ def test_django_libsql_backend_is_refused_where_it_would_lose_writes(database: D
         lambda: Group.objects.update(name=F("id")),
         transaction.atomic(lambda: Group.objects.create(name="new")),
         transaction.atomic(lambda: Group(pk=7, name="new").save()),
+        lambda: Group.objects.using("socket").create(name="new"),
+        lambda: Group.objects.using("socket").update(name="new"),
     ]
     for write in writes:
         with pytest.raises(Exception, match="flotilla_db"):
             write()
-    assert list(Group.objects.values_list("name")) == [("old",)]
+    with transaction.atomic(using="socket"):
+        Group.objects.using("socket").create(name="atomic")
+    connections["socket"].close()
+    assert list(Group.objects.values_list("name")) == [("old",), ("atomic",)]
     with connection.cursor() as cursor:
         cursor.execute("SELECT x'', x'ff', x'00ff', x'616263'")
         assert cursor.fetchall() == [(b"", b"\xff", b"\x00\xff", b"abc")]

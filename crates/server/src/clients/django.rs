@@ -15,16 +15,53 @@ const REFUSED_PREFIXES: [&[u8]; 3] = [
 ];
 const STATEMENT_PREFIX: &[u8] = br#"{"stmt": {"sql": ""#;
 const WRITE_PREFIXES: [&[u8]; 3] = [br#"INSERT INTO \""#, br#"UPDATE \""#, br#"DELETE FROM \""#];
+/// The second restores a default, which no other client does on a new stream.
+const STREAM_START: [&str; 2] = ["PRAGMA foreign_keys = ON", "PRAGMA legacy_alter_table = OFF"];
+/// That of `atomic()` has no space.
+const IMPLICIT_BEGIN: &str = "BEGIN ";
 const BLOB_PREFIX: &[u8] = br#"{"type":"blob","base64":""#;
 
 /// Refuses the backend's writes. `body` is of version 1, and from Python's standard library.
 pub fn check_request(body: &[u8]) -> Result<(), ApiError> {
     if REFUSED_PREFIXES.iter().any(|prefix| body.starts_with(prefix)) || is_model_write(body) {
-        let message = "django-libsql-backend loses writes and ignores rollbacks; install the package flotilla_db \
-                       from clients/python, and set ENGINE to \"flotilla_db.django\"";
-        return Err(ApiError::new(ErrorCode::UnsafeRequest, message));
+        return Err(create_refusal());
     }
     Ok(())
+}
+
+fn create_refusal() -> ApiError {
+    let message = "django-libsql-backend loses writes and ignores rollbacks; install the package flotilla_db \
+                   from clients/python, and set ENGINE to \"flotilla_db.django\"";
+    ApiError::new(ErrorCode::UnsafeRequest, message)
+}
+
+/// Recognizes the backend on a WebSocket stream of Python's `libsql-client`.
+#[derive(Default)]
+pub struct StreamCheck {
+    statement_count: u8,
+    has_other_start: bool,
+}
+
+impl StreamCheck {
+    /// Refuses the transaction that the client begins for a write outside `atomic()`, which Django never commits.
+    pub fn check_statement(
+        &mut self,
+        find_sql: impl FnOnce() -> Option<String>,
+    ) -> Result<(), ApiError> {
+        if self.has_other_start {
+            return Ok(());
+        }
+        let sql = find_sql().unwrap_or_default();
+        match STREAM_START.get(usize::from(self.statement_count)) {
+            Some(expected) => {
+                self.has_other_start = sql != *expected;
+                self.statement_count += 1;
+                Ok(())
+            }
+            None if sql == IMPLICIT_BEGIN => Err(create_refusal()),
+            None => Ok(()),
+        }
+    }
 }
 
 /// The backend sends wrong SQL for some expressions, and a write with RETURNING outside its `atomic()` block. Django

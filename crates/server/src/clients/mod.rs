@@ -22,6 +22,8 @@ const LAST_PYTHON_CRATE_VERSION: [u32; 3] = [0, 9, 22];
 pub enum Sender {
     /// `libsql-client-go`.
     Go,
+    /// Python's `libsql` without a replica.
+    RemotePythonLibsql,
     /// Python's `libsql`, or a version of the Rust crate that it wraps.
     PythonLibsql,
     /// The crate `libsql`, and its other wrappers.
@@ -38,6 +40,7 @@ impl Sender {
         let get_text = |name: &str| headers.get(name).and_then(|value| value.to_str().ok());
         match (get_text(VERSION_HEADER), get_text(USER_AGENT.as_str())) {
             (Some(version), _) if version.starts_with("libsql-remote-go-") => Self::Go,
+            (Some(version), _) if version.contains("libsql-python-rpc") => Self::RemotePythonLibsql,
             (Some(version), _) if may_be_python_libsql(version) => Self::PythonLibsql,
             (Some(version), _) if version.starts_with("libsql-remote-") => Self::RustLibsql,
             (_, Some(agent)) if agent.starts_with("Python-urllib/") => Self::Urllib,
@@ -50,7 +53,7 @@ impl Sender {
     pub fn get_traits(self, body: &[u8], has_session_url: bool) -> ClientTraits {
         let baton_loss = match self {
             Self::Go => BatonLoss::BetweenCalls,
-            Self::PythonLibsql | Self::RustLibsql => BatonLoss::AtClose,
+            Self::RemotePythonLibsql | Self::PythonLibsql | Self::RustLibsql => BatonLoss::AtClose,
             _ if has_session_url => BatonLoss::AfterError,
             Self::Urllib | Self::Unknown if serverless::is_serverless_body(body) => {
                 BatonLoss::AfterError
@@ -60,7 +63,8 @@ impl Sender {
         ClientTraits {
             baton_loss,
             rewrites_scripts: self == Self::Go,
-            rounds_integers: self == Self::PythonLibsql,
+            hides_script_errors: self == Self::RemotePythonLibsql,
+            rounds_integers: matches!(self, Self::RemotePythonLibsql | Self::PythonLibsql),
         }
     }
 }
@@ -81,6 +85,8 @@ pub enum SocketClient {
     Go,
     /// `@libsql/client`, which sends `close_stream` behind a statement without waiting for its result.
     JavaScript,
+    /// `libsql-client`, which `django-libsql-backend` uses for WebSocket.
+    Python,
     Unknown,
 }
 
@@ -88,9 +94,10 @@ impl SocketClient {
     pub fn from_headers(headers: &HeaderMap) -> Self {
         let get_text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let offers = get_text(SEC_WEBSOCKET_PROTOCOL).unwrap_or_default().replace(' ', "");
-        let is_go = get_text(USER_AGENT).is_some_and(|agent| agent.starts_with("Go-http-client/"));
+        let agent = get_text(USER_AGENT).unwrap_or_default();
         match &*offers {
-            "hrana1" if is_go => Self::Go,
+            "hrana1" if agent.starts_with("Go-http-client/") => Self::Go,
+            "hrana2" if agent.starts_with("Python/") => Self::Python,
             "hrana2,hrana1" => Self::JavaScript,
             _ => Self::Unknown,
         }

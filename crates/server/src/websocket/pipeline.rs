@@ -39,20 +39,22 @@ impl SqlWork {
 
     /// Returns whether this is an `execute` or a `sequence` whose effect may end with its stream.
     pub fn prepares_later_statements(&self) -> bool {
-        let find_text = || {
-            let (name, range) = self.source.fields.first()?;
-            let (name, json) = match self.stored_sql.first() {
-                Some((_, text)) => ("sql", &text[..]),
-                None => (*name, &self.message[range.clone()]),
-            };
-            match name {
-                _ if json.len() > MAX_SETUP_BYTES => None,
-                "sql" => serde_json::from_slice(json).ok(),
-                _ => serde_json::from_slice::<StatementText>(json).ok()?.sql,
-            }
-        };
         matches!(self.source.request_type, "execute" | "sequence")
-            && find_text().is_some_and(|sql: String| prepares_later_statements(&sql))
+            && self.find_short_text().is_some_and(|sql| prepares_later_statements(&sql))
+    }
+
+    /// Returns the SQL of an `execute` or a `sequence`, up to `MAX_SETUP_BYTES`.
+    pub fn find_short_text(&self) -> Option<String> {
+        let (name, range) = self.source.fields.first()?;
+        let (name, json) = match self.stored_sql.first() {
+            Some((_, text)) => ("sql", &text[..]),
+            None => (*name, &self.message[range.clone()]),
+        };
+        match name {
+            _ if json.len() > MAX_SETUP_BYTES => None,
+            "sql" => serde_json::from_slice(json).ok(),
+            _ => serde_json::from_slice::<StatementText>(json).ok()?.sql,
+        }
     }
 
     /// Returns the body of a cursor request if `is_cursor`, and otherwise of a pipeline.

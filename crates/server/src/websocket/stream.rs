@@ -20,7 +20,7 @@ use super::pipeline::{
     find_interruption, is_in_transaction,
 };
 use crate::budget::{Reservation, attach_reservation};
-use crate::clients::SocketClient;
+use crate::clients::{SocketClient, django};
 use crate::cursor::CursorReader;
 use crate::error::ApiError;
 use crate::exporter::Interface;
@@ -60,6 +60,7 @@ pub struct Stream {
     interruption: Option<&'static str>,
     cursor: Option<Cursor>,
     has_cursor_timed_out: bool,
+    django_check: django::StreamCheck,
     /// The last token that the owner has accepted with a confirmation, and a time before that request was sent.
     checked_token: Option<(Arc<str>, Instant)>,
     _reservation: Reservation,
@@ -74,6 +75,7 @@ impl Stream {
             interruption: None,
             cursor: None,
             has_cursor_timed_out: false,
+            django_check: django::StreamCheck::default(),
             checked_token: None,
             _reservation: reservation,
         }
@@ -193,6 +195,9 @@ impl Stream {
     ) -> RequestResult {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
+        }
+        if self.context.client == SocketClient::Python && work.source.request_type == "execute" {
+            self.django_check.check_statement(|| work.find_short_text())?;
         }
         let is_cursor = work.is_cursor;
         // A cursor request cannot close its stream.

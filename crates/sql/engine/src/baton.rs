@@ -19,6 +19,8 @@ const MAX_ENCODED_BYTES: usize = 128;
 pub(crate) const ABORT_PREFIX: char = '!';
 /// Precedes a baton whose client has lost a request, and gives up the stream's transaction but not its pragmas.
 pub(crate) const ROLLBACK_PREFIX: char = '~';
+/// Ends the nonce of such a baton. With a new field, the batons of earlier releases would be invalid.
+const FAILED_COMMIT_SUFFIX: &[u8; 4] = b"FAIL";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Baton {
@@ -38,6 +40,15 @@ pub(crate) fn generate_stream_id(runtime: &Runtime) -> StreamId {
 }
 
 impl Baton {
+    /// Returns whether its aborted transaction has refused a COMMIT, so that the application knows of the loss.
+    pub fn has_failed_commit(&self) -> bool {
+        self.has_transaction && self.nonce.ends_with(FAILED_COMMIT_SUFFIX)
+    }
+
+    pub fn mark_failed_commit(&mut self) {
+        *self.nonce.last_chunk_mut().expect("the nonce is longer") = *FAILED_COMMIT_SUFFIX;
+    }
+
     pub fn encode(&self, database_id: u128, access: Access) -> String {
         let mut bytes = postcard::to_vec(self).expect("a baton is serializable");
         bytes.extend(compute_checksum(&bytes, database_id, access));

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
 use crate::plan::Plan;
+use crate::sql::StatementKind;
 use crate::stream::Stream;
 use crate::{
     Access, Confirmation, Engine, ErrorCode, ReleaseCondition, SessionState, SqlError, SqlOptions,
@@ -35,6 +36,18 @@ impl Job {
     /// Returns whether only the request's URL shows that it continues a transaction.
     pub fn has_lost_baton(&self) -> bool {
         self.options.session.has_transaction && self.plan.pipeline.baton.is_none()
+    }
+
+    /// Returns the response's `baton`, whose transaction `is_aborted` or not, for `Baton::has_failed_commit`.
+    pub fn record_failed_commit(&self, mut baton: Baton, is_aborted: bool) -> Baton {
+        if is_aborted
+            && self.options.client.hides_script_errors
+            && (self.plan.starts_with(StatementKind::Commit)
+                || self.baton.as_ref().is_some_and(Baton::has_failed_commit))
+        {
+            baton.mark_failed_commit();
+        }
+        baton
     }
 
     /// Predicts whether a request that writes takes a snapshot, and keeps the write lock after its end.
@@ -111,6 +124,7 @@ impl Job {
         // Also after `close`, whose failure leaves a client inside its transaction.
         let baton = self.baton.filter(|baton| baton.has_transaction).map(|baton| {
             let baton = Baton { stream_id: generate_stream_id(&database.runtime), ..baton };
+            let baton = self.record_failed_commit(baton, true);
             baton.encode(self.volume.get_id().database_id, self.access)
         });
         // The error reports the loss of the temporary objects, so the next request may run.

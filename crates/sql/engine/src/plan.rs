@@ -94,13 +94,17 @@ impl Plan {
     }
 
     pub fn starts_with_rollback(&self) -> bool {
+        self.starts_with(StatementKind::Rollback)
+    }
+
+    pub fn starts_with(&self, kind: StatementKind) -> bool {
         let first_source = self.pipeline.requests.iter().find_map(|request| match request {
             StreamRequest::Execute(statement) => Some(&statement.sql),
             StreamRequest::Sequence(source) => Some(source),
             StreamRequest::Batch(steps) => steps.first().map(|step| &step.statement.sql),
             _ => None,
         });
-        matches!(first_source, Some(SqlSource::Text(text)) if StatementKind::classify(text) == StatementKind::Rollback)
+        matches!(first_source, Some(SqlSource::Text(text)) if StatementKind::classify(text) == kind)
     }
 
     /// Returns whether the same request could write on any stream.

@@ -53,6 +53,8 @@ pub struct ClientTraits {
     pub rewrites_scripts: bool,
     /// It sends large integers as floats.
     pub rounds_integers: bool,
+    /// Its application sees no error of a script, so one that follows a failed COMMIT cannot be refused.
+    pub hides_script_errors: bool,
 }
 
 /// The parts of a request beside its body.

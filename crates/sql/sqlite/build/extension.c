@@ -530,9 +530,10 @@ void flotilla_set_violation_count(sqlite3 *db, i64 violationCount){
 ** Inside a transaction `defer_foreign_keys` is omitted, since it ends with that transaction.
 */
 u64 flotilla_get_connection_pragmas(sqlite3 *db){
+  int awaitsVacuum = db->nextAutovac>=0 && db->nextAutovac!=sqlite3BtreeGetAutoVacuum(db->aDb[0].pBt);
   return ((db->flags & SQLITE_CellSizeCk)!=0)
        | sqlite3BtreeSecureDelete(db->aDb[0].pBt, -1)<<1
-       | (db->nextAutovac + 1)<<3
+       | (awaitsVacuum ? db->nextAutovac + 1 : 0)<<3
        | (db->autoCommit && (db->flags & SQLITE_DeferFKs))<<5
        | (u64)db->nAnalysisLimit<<6;
 }

@@ -66,7 +66,6 @@ impl Connection {
         {
             return Ok(());
         }
-        // Knex sends no ROLLBACK after a failed COMMIT, so its later writes would join a transaction that never commits.
         self.check_uncommitted_drops().or_else(|error| self.roll_back().and(Err(error)))
     }
 

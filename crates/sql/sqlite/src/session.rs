@@ -24,6 +24,11 @@ pub(crate) const DEFAULT_SETTINGS: u16 = 0b111;
 /// no effect and no defined result.
 const SIGNIFICANT_SETTINGS: u16 = 0b01_0111_1001;
 
+/// The connection pragmas whose loss would change an effect without an error, with their bits in `encode_pragmas`.
+const SIGNIFICANT_PRAGMAS: [(&str, u16); 2] =
+    [("secure_delete", 0b11 << 11), ("auto_vacuum", 0b11 << 13)];
+const SIGNIFICANT_PRAGMA_MASK: u16 = SIGNIFICANT_PRAGMAS[0].1 | SIGNIFICANT_PRAGMAS[1].1;
+
 pub(crate) const FOREIGN_KEYS: u16 = 1;
 pub(crate) const CASE_SENSITIVE_LIKE: u16 = 1 << 3;
 /// The bit of `Session::settings` that is set once the stream has assigned `PRAGMA foreign_keys`.
@@ -74,12 +79,14 @@ impl Session {
     /// Returns a pragma in `mask` that differs from its default, and on which a statement's effect or result depends.
     pub fn find_changed_setting(&self, mask: u16) -> Option<&'static str> {
         let changes = self.encode_pragmas() as u16 & mask;
-        SETTING_NAMES.get(changes.trailing_zeros() as usize).copied()
+        list_setting_masks().find(|(_, bits)| changes & bits != 0).map(|(name, _)| name)
     }
 
     /// Returns the pragmas that `find_changed_setting` knows, as bits that are 0 for a new stream.
     pub fn encode_pragmas(&self) -> u64 {
-        ((self.settings ^ DEFAULT_SETTINGS) & SIGNIFICANT_SETTINGS).into()
+        let pragmas = (self.connection_pragmas as u16) << SETTING_NAMES.len();
+        let settings = (self.settings ^ DEFAULT_SETTINGS) & SIGNIFICANT_SETTINGS;
+        (settings | pragmas & SIGNIFICANT_PRAGMA_MASK).into()
     }
 
     /// Returns a new stream's session with the result of `encode_pragmas`. Other bits are ignored.
@@ -87,7 +94,12 @@ impl Session {
         let changes = bits as u16 & SIGNIFICANT_SETTINGS;
         let has_disabled_keys = changes & get_setting_mask("foreign_keys") != 0;
         let explicit_keys = if has_disabled_keys { EXPLICIT_FOREIGN_KEYS } else { 0 };
-        Self { settings: (DEFAULT_SETTINGS ^ changes) | explicit_keys, ..Self::default() }
+        let pragmas = (bits as u16 & SIGNIFICANT_PRAGMA_MASK) >> SETTING_NAMES.len();
+        Self {
+            settings: (DEFAULT_SETTINGS ^ changes) | explicit_keys,
+            connection_pragmas: pragmas.into(),
+            ..Self::default()
+        }
     }
 }
 
@@ -130,9 +142,14 @@ pub fn get_default_setting(name: &str) -> Option<bool> {
     Some(DEFAULT_SETTINGS >> index & 1 == 1)
 }
 
-/// Returns the bit of the pragma `name` in `Session::settings`, or 0 if it has none.
+/// Returns the bits of the pragma `name` for `Session::find_changed_setting`, or 0 if it has none.
 pub fn get_setting_mask(name: &str) -> u16 {
-    SETTING_NAMES.iter().position(|setting| *setting == name).map_or(0, |index| 1 << index)
+    list_setting_masks().find(|(setting, _)| *setting == name).map_or(0, |(_, bits)| bits)
+}
+
+fn list_setting_masks() -> impl Iterator<Item = (&'static str, u16)> {
+    let settings = SETTING_NAMES.iter().enumerate().map(|(index, name)| (*name, 1 << index));
+    settings.chain(SIGNIFICANT_PRAGMAS)
 }
 
 pub(crate) fn build_setting_query(name: &str) -> String {

@@ -143,3 +143,14 @@ async fn streamed_rows_are_read_beside_other_statements_and_end_in_their_error()
         assert!(row.is_some(), "the rows ended without their error");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the client opens a new stream at its original URL")]
+async fn transaction_has_the_pragmas_of_its_connection() {
+    let connection = create_migrated_database().await.connect().await;
+    connection.execute("PRAGMA foreign_keys = OFF", ()).await.unwrap();
+    let transaction = connection.transaction().await.unwrap();
+    let query = "SELECT CAST(foreign_keys AS TEXT) FROM pragma_foreign_keys";
+    let message = "known issue: the client opens a new stream at its original URL";
+    assert_eq!(query_strings(&transaction, query).await, ["0"], "{message}");
+}

@@ -9,7 +9,7 @@ use flotilla_hrana::Error;
 use super::Execution;
 use crate::SqlError;
 use crate::sql::StatementKind;
-use crate::stream::Transaction;
+use crate::stream::{ABORTED_CODE, Transaction};
 
 impl Execution<'_> {
     /// `was_in_transaction` tells whether the pipeline's statements began inside a transaction.
@@ -27,6 +27,11 @@ impl Execution<'_> {
         if !self.is_closed {
             // A pool may give the connection to another user, who must not commit this transaction.
             match &error {
+                // This client keeps its transaction after a failed COMMIT, so a BEGIN is no retry.
+                Some(error) if error.code == "SQLITE_CONSTRAINT" => {
+                    self.stream.abort_transaction(ABORTED_CODE, &error.message);
+                    self.roll_back_connection()?;
+                }
                 Some(error) => self.abort_after_error(error)?,
                 None => self.abort_after_error(&Error::new(
                     "STREAM_EXPIRED",

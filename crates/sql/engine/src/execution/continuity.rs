@@ -6,7 +6,7 @@ use flotilla_sqlite::get_setting_mask;
 
 use super::Execution;
 use crate::job::Job;
-use crate::sql::{StatementKind, find_assigned_pragma};
+use crate::sql::{StatementKind, find_pragma};
 use crate::{BatonLoss, ErrorCode, SessionState};
 
 /// What the latest statements of a request have prepared for statements that have not run yet.
@@ -26,15 +26,25 @@ impl PendingSetup {
         if kind.may_begin(sql) {
             self.has_unused_begin = true;
             self.is_script_transaction |= is_in_sequence;
-        } else if let Some(name) = find_assigned_pragma(kind, sql) {
-            self.setting_mask |= get_setting_mask(&name);
+        } else if let Some(pragma) = find_pragma(kind, sql) {
+            match (pragma.is_assignment, get_setting_mask(&pragma.name)) {
+                (true, mask) => self.setting_mask |= mask,
+                (false, 0) => self.record_use(),
+                // A program that reads a setting back has not used it yet.
+                (false, _) => {}
+            }
         } else if kind.creates_temporary_object(sql) {
             self.has_temporary_object = true;
-        } else if !matches!(kind, StatementKind::JournalMode | StatementKind::Other) {
-            let ends_transaction = matches!(kind, StatementKind::Commit | StatementKind::Rollback);
-            let is_script_transaction = self.is_script_transaction && !ends_transaction;
-            *self = Self { is_script_transaction, ..Self::default() };
+        } else if matches!(kind, StatementKind::Commit | StatementKind::Rollback) {
+            *self = Self::default();
+        } else if kind != StatementKind::JournalMode {
+            self.record_use();
         }
+    }
+
+    /// Also for a statement that has failed, whose error a refusal would hide.
+    pub fn record_use(&mut self) {
+        *self = Self { is_script_transaction: self.is_script_transaction, ..Self::default() };
     }
 }
 
@@ -42,6 +52,16 @@ impl Execution<'_> {
     /// Returns the `base_url` of the response, or `None` if the client's URL stays. After an error, the
     /// request must have no effect. Call it after `save_stream_state`.
     pub(super) fn select_base_url(&self, job: &Job) -> Result<Option<String>, Error> {
+        self.check_continuity(job).map_err(|refusal| match &self.last_error {
+            Some(Error { code, message, .. }) => create_refusal(format!(
+                "{}. A statement of the request has also failed with {code}: {message}",
+                refusal.message
+            )),
+            None => refusal,
+        })
+    }
+
+    fn check_continuity(&self, job: &Job) -> Result<Option<String>, Error> {
         let (options, session) = (&job.options, self.stream.session);
         let PendingSetup {
             setting_mask,

@@ -10,6 +10,7 @@ mod output;
 mod replay;
 mod restart;
 mod schema_change;
+mod script;
 mod statement;
 mod streaming;
 mod transaction;
@@ -218,7 +219,7 @@ impl<'a> Execution<'a> {
             }
             if let Some(error) = separate_failure(self.run_request(request))? {
                 self.output.writer.write_error(&error);
-                self.last_error = Some(error);
+                self.record_error(Some(error));
             }
             self.output.check_total_size()?;
         }
@@ -238,21 +239,21 @@ impl<'a> Execution<'a> {
                 let result_start = self.output.writer.begin_execute();
                 let error = separate_failure(self.execute(statement))?;
                 self.output.writer.end_execute(result_start, error.as_ref());
-                self.last_error = error.or(self.last_error.take());
+                self.record_error(error);
             }
             // The client takes the error of a stored text for that of the whole cursor.
             StreamRequest::Batch(_) if self.is_cursor && self.last_error.is_some() => {}
             StreamRequest::Batch(steps) => {
                 self.check_script_is_whole(steps)?;
                 self.is_in_batch = true;
-                self.run_batch(steps)?;
+                match self.is_detached_script(steps) {
+                    true => self.run_detached_script(steps)?,
+                    false => self.run_batch(steps)?,
+                }
                 self.is_in_batch = false;
             }
             StreamRequest::Sequence(source) => {
-                self.with_text(source, |execution, text| {
-                    sql::split_statements(text)
-                        .try_for_each(|sql| execution.run_statement(sql, None))
-                })?;
+                self.with_text(source, Self::run_sequence)?;
                 self.output.writer.write_empty_result("sequence");
             }
             StreamRequest::Describe(source) => {
@@ -273,6 +274,13 @@ impl<'a> Execution<'a> {
             }
         }
         Ok(())
+    }
+
+    fn record_error(&mut self, error: Option<Error>) {
+        if error.is_some() {
+            self.setup.record_use();
+            self.last_error = error;
+        }
     }
 
     fn run_batch(&mut self, steps: &[BatchStep]) -> Result<(), SqlError> {
@@ -315,7 +323,7 @@ impl<'a> Execution<'a> {
                     self.abort_after_error(error)?;
                     has_aborted = true;
                 }
-                self.last_error = error.or(self.last_error.take());
+                self.record_error(error);
             } else {
                 self.output.writer.skip_step();
                 step_outcomes.push(None);
@@ -498,7 +506,7 @@ impl<'a> Execution<'a> {
 
     fn create_baton(&self, job: &Job) -> Baton {
         let runtime = &self.database.runtime;
-        Baton {
+        let baton = Baton {
             stream_id: job
                 .baton
                 .map_or_else(|| generate_stream_id(runtime), |baton| baton.stream_id),
@@ -506,7 +514,8 @@ impl<'a> Execution<'a> {
             has_transaction: !self.stream.is_autocommit(),
             has_temporary_objects: self.stream.has_temporary_objects,
             session: self.stream.session,
-        }
+        };
+        job.record_failed_commit(baton, self.stream.get_abort_error().is_some())
     }
 }
 

@@ -266,6 +266,12 @@ fn reconcile_transaction(
         Err(Failure::Sqlite(SqliteError::Timeout)) => {
             is_unchanged && state.written_row_count == initial_state.written_row_count
         }
+        // Knex sends no ROLLBACK after a failed COMMIT, so its later writes would join a transaction that never commits.
+        Err(Failure::Sqlite(error))
+            if kind.is_transaction_control() && error.is_constraint_violation() =>
+        {
+            false
+        }
         Err(Failure::Request(_)) => return result,
         Err(_) => is_unchanged,
     };

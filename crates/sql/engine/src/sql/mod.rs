@@ -8,7 +8,7 @@ mod tests;
 
 pub(crate) use column_definition::{ColumnAlteration, replace_column_definition};
 pub(crate) use flotilla_sqlite::lexer::{quote_identifier, split_statements};
-pub(crate) use statement_kind::{StatementKind, find_assigned_pragma};
+pub(crate) use statement_kind::{StatementKind, find_pragma};
 
 /// Returns whether any statement of `sql` writes.
 pub(crate) fn contains_write(sql: &str) -> bool {

@@ -103,7 +103,7 @@ impl StatementKind {
     pub fn configures_stream(self, statement: &str) -> bool {
         self.is_begin()
             || self == Self::Savepoint
-            || find_assigned_pragma(self, statement).is_some()
+            || find_pragma(self, statement).is_some_and(|pragma| pragma.is_assignment)
     }
 
     /// Returns whether a compiled statement of this kind may run again.
@@ -190,16 +190,27 @@ fn classify_rollback(lexer: Lexer) -> StatementKind {
     if is_valid { StatementKind::Rollback } else { StatementKind::Other }
 }
 
-/// Returns the lowercase name of the pragma that `statement` assigns without a write. `PRAGMA name(value)` assigns
-/// too, unless the pragma checks or describes the schema's objects.
-pub(crate) fn find_assigned_pragma(kind: StatementKind, statement: &str) -> Option<String> {
+pub(crate) struct Pragma {
+    /// In lowercase.
+    pub name: String,
+    /// `PRAGMA name(value)` assigns too, unless the pragma checks or describes the schema's objects.
+    pub is_assignment: bool,
+}
+
+/// Returns the pragma of `statement`, unless its whole effect is a write. `auto_vacuum` can await a VACUUM.
+pub(crate) fn find_pragma(kind: StatementKind, statement: &str) -> Option<Pragma> {
     let mut lexer = Lexer::new(statement);
-    if kind != StatementKind::Other || !lexer.accept(&["PRAGMA"]) {
+    if !matches!(kind, StatementKind::Other | StatementKind::OtherWrite)
+        || !lexer.accept(&["PRAGMA"])
+    {
         return None;
     }
     let name = lexer.parse_qualified_name()?.1.get_name().to_ascii_lowercase();
     let is_query = ["_check", "info", "_list"].iter().any(|suffix| name.ends_with(suffix));
-    lexer.next().filter(|token| token.is("=") || token.is("(") && !is_query).map(|_| name)
+    let is_assignment =
+        lexer.next().is_some_and(|token| token.is("=") || token.is("(") && !is_query);
+    (kind == StatementKind::Other || name == "auto_vacuum")
+        .then_some(Pragma { name, is_assignment })
 }
 
 fn classify_pragma(mut lexer: Lexer) -> StatementKind {

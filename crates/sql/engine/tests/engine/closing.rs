@@ -40,10 +40,12 @@ fn begin_with_orphan() -> Client {
 }
 
 #[test]
-fn failed_commit_aborts_its_transaction_only_if_it_comes_with_close() {
+fn failed_commit_aborts_its_transaction() {
     let mut client = begin_with_orphan();
     assert_starts_with(client.execute_error("COMMIT"), "SQLITE_CONSTRAINT");
-    client.execute_all(&["INSERT INTO parent VALUES (7)", "COMMIT"]);
+    // Knex sends no ROLLBACK, and gives the connection to its next user.
+    assert_starts_with(client.execute_error(INSERT), "TRANSACTION_ABORTED");
+    client.execute_all(&["BEGIN", INSERT, "COMMIT"]);
     assert_eq!(client.execute(COUNT), "1");
 
     let mut client = begin_with_orphan();
@@ -119,5 +121,50 @@ fn script_of_a_transaction_never_autocommits() {
             assert_eq!(results[1]["response"]["is_autocommit"], false, "{script:?}");
         }
         assert_eq!(client.open_stream().execute(COUNT), "0");
+    }
+}
+
+#[test]
+fn script_runs_after_a_failed_commit_if_its_client_would_hide_the_error() {
+    for has_takeover in [false, true] {
+        let mut client = begin_with_orphan();
+        client.options.client.hides_script_errors = true;
+        if has_takeover {
+            client.simulate_takeover();
+        }
+        send_script(&mut client, &[INSERT]);
+        assert_eq!(client.open_stream().execute(COUNT), "0", "it is a part of the transaction");
+        send_script(&mut client, &["COMMIT"]);
+        client.execute_error(INSERT);
+        let script = [INSERT, "BEGIN", INSERT, "DELETE FROM missing", "COMMIT"];
+        let results = send_script(&mut client, &script).results;
+        assert_eq!(client.open_stream().execute(COUNT), "1");
+        // A script that repairs a deferred key must not make the next COMMIT succeed.
+        assert_eq!(results[1]["response"]["is_autocommit"], has_takeover);
+    }
+}
+
+#[test]
+fn failed_sequence_aborts_a_transaction_that_it_has_begun_or_would_have_committed() {
+    for (earlier_statements, script, is_aborted) in [
+        (&[][..], "BEGIN; DELETE FROM missing; COMMIT", true),
+        (&[], "SAVEPOINT point; DELETE FROM missing; RELEASE point", true),
+        (&["BEGIN"], "COMMIT; BEGIN; DELETE FROM missing", true),
+        (&["BEGIN"], "DELETE FROM missing; END", true),
+        (
+            &["BEGIN"],
+            "DELETE FROM missing; CREATE TRIGGER t DELETE ON items BEGIN SELECT 1; END",
+            false,
+        ),
+        (&[], "BEGIN; COMMIT; DELETE FROM missing", false),
+    ] {
+        let mut client = Client::with_table();
+        client.execute_all(earlier_statements);
+        let results = client.send(json!([{"type": "sequence", "sql": script}])).results;
+        assert_starts_with(format_error(&results[0]), "SQLITE_ERROR: no such table");
+        match is_aborted {
+            true => assert_transaction_is_aborted(&mut client, "TRANSACTION_ABORTED"),
+            false => drop(client.execute(INSERT)),
+        }
     }
 }

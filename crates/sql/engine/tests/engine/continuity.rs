@@ -55,6 +55,9 @@ fn closing_request_is_refused_without_effect_if_its_last_statements_prepare_late
         "pragma main.FOREIGN_KEYS(0); PRAGMA journal_mode = WAL",
         "PRAGMA query_only = 1",
         "PRAGMA recursive_triggers = ON",
+        "PRAGMA foreign_keys = OFF; PRAGMA foreign_keys",
+        "PRAGMA auto_vacuum = FULL",
+        "PRAGMA secure_delete = ON",
         "CREATE TEMP TABLE items (value)",
         "CREATE TABLE IF NOT EXISTS [Temp].items (value)",
     ] {
@@ -76,11 +79,44 @@ fn closing_request_runs_if_it_loses_nothing() {
         "SAVEPOINT point; DELETE FROM items; RELEASE point",
         "CREATE TABLE temp (value)",
         "CREATE TEMP TABLE scratch (value); INSERT INTO scratch VALUES (1)",
+        "CREATE TEMP TABLE scratch (value); PRAGMA table_info(scratch)",
+        "CREATE TEMP TABLE scratch (value); EXPLAIN SELECT * FROM scratch",
+        "PRAGMA ignore_check_constraints = ON; PRAGMA integrity_check",
+        "PRAGMA query_only = ON; PRAGMA user_version",
+        "PRAGMA auto_vacuum = NONE",
+        "PRAGMA auto_vacuum = FULL; VACUUM",
+        "PRAGMA auto_vacuum = FULL",
+        "PRAGMA auto_vacuum = INCREMENTAL",
     ] {
         assert_eq!(send_script_and_close(&mut client, script)["type"], "ok", "{script}");
     }
     let result = send_script_and_close(&mut client, "BEGIN; DELETE FROM missing; COMMIT");
     assert_starts_with(format_error(&result), "SQLITE_ERROR: no such table");
+}
+
+#[test]
+fn refusal_hides_no_error_of_a_statement() {
+    let mut client = Client::with_table();
+    for setup in [KEYS_OFF, "CREATE TEMP TABLE scratch (value)", "PRAGMA auto_vacuum = FULL"] {
+        let result = send_script_and_close(&mut client, &format!("{setup}; DELETE FROM missing"));
+        assert_starts_with(format_error(&result), "SQLITE_ERROR: no such table");
+    }
+    let mut client = create_client_with_loss(BatonLoss::AfterError, false);
+    let script = json!([{"type": "sequence", "sql": format!("{KEYS_OFF}; DELETE FROM missing")}]);
+    let error = format_error(&send_and_follow(&mut client, script));
+    assert!(error.starts_with("UNSAFE_REQUEST") && error.contains("no such table"), "{error}");
+}
+
+#[test]
+fn url_keeps_auto_vacuum_and_secure_delete_across_closed_streams() {
+    let mut client = create_client_with_loss(BatonLoss::AtClose, true);
+    for sql in ["PRAGMA auto_vacuum = FULL", "PRAGMA secure_delete = ON", "VACUUM"] {
+        assert_eq!(send_script_and_close(&mut client, sql)["type"], "ok");
+    }
+    assert_eq!(format_rows(&execute(&mut client, "PRAGMA auto_vacuum")), "1");
+    assert_eq!(format_rows(&execute(&mut client, "PRAGMA secure_delete")), "1");
+    execute(&mut client, "PRAGMA secure_delete = OFF");
+    assert_eq!(client.options.session, Default::default());
 }
 
 #[test]

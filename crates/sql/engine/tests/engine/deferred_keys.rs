@@ -30,7 +30,10 @@ fn check_commit(statements: &[&str], is_success_expected: bool) {
             } else {
                 let error = client.execute_error(commit);
                 assert_eq!(error, "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed");
-                client.execute_all(&["DELETE FROM child WHERE id = 2", commit]);
+                assert_transaction_is_aborted(&mut client, "TRANSACTION_ABORTED");
+                // RELEASE counts the violations again, as the failed commit did.
+                let repair = ["SAVEPOINT a", "RELEASE a", "DELETE FROM child WHERE id = 2", commit];
+                client.execute_all(&[&[begin, pragma], statements, &repair].concat());
             }
             assert_eq!(client.execute("PRAGMA foreign_key_check"), "");
         }
@@ -71,9 +74,10 @@ fn recount_ignores_immediate_keys_and_ends_with_its_transaction() {
         "INSERT INTO sibling VALUES (1)",
     ]);
     client.execute_all(&[
+        "BEGIN",
         "PRAGMA foreign_keys = SUSPEND",
         "INSERT INTO grandchild VALUES (3)",
-        "PRAGMA foreign_keys = RESUME",
+        "COMMIT",
     ]);
     client.execute_all(&["BEGIN", INSERT_ORPHAN, "DROP TABLE child", "COMMIT"]);
     client.execute_all(&["BEGIN", "DELETE FROM sibling", DROP_PARENT, "COMMIT"]);
@@ -87,23 +91,22 @@ fn older_orphan_fails_no_commit_and_hides_no_new_one() {
     {
         let mut client = Client::new();
         // The transaction begins on commits that the same request has not published yet.
-        let results = client.send_statements(&[
+        let setup = [
             CREATE_PARENT,
-            &format!("CREATE TABLE child(id INTEGER PRIMARY KEY, parent_id REFERENCES parent {clause})"),
+            &format!(
+                "CREATE TABLE child(id INTEGER PRIMARY KEY, parent_id REFERENCES parent {clause})"
+            ),
+            "BEGIN",
             "PRAGMA foreign_keys = SUSPEND",
             "INSERT INTO child VALUES (1, 9)",
-            "PRAGMA foreign_keys = RESUME",
-            "BEGIN",
-            pragma,
-            INSERT_ORPHAN,
-            DROP_PARENT,
-            CREATE_PARENT,
             "COMMIT",
-            "INSERT INTO parent VALUES (2)",
-            "COMMIT",
-        ]).results;
-        assert_eq!(format_error(&results[10]), "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed");
-        assert_eq!(format_rows(&results[12]), "");
+        ];
+        let transaction = ["BEGIN", pragma, INSERT_ORPHAN, DROP_PARENT, CREATE_PARENT];
+        let repair = ["INSERT INTO parent VALUES (2)", "COMMIT"];
+        let statements = [&setup[..], &transaction, &["COMMIT"], &transaction, &repair].concat();
+        let results = client.send_statements(&statements).results;
+        assert_eq!(format_error(&results[11]), "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed");
+        assert_eq!(format_rows(results.last().unwrap()), "");
         assert_eq!(client.execute("PRAGMA foreign_key_check"), "child,1,parent,0");
     }
 }
@@ -162,9 +165,10 @@ fn older_orphans_are_identified_by_their_rows() {
             "CREATE TABLE other(id INTEGER PRIMARY KEY, other_id REFERENCES other)",
             FILL_PARENT,
             "INSERT INTO child VALUES (1, 1)",
+            "BEGIN",
             "PRAGMA foreign_keys = SUSPEND",
             setup,
-            "PRAGMA foreign_keys = RESUME",
+            "COMMIT",
         ]);
         client.execute_all(&[&["BEGIN", "DROP TABLE other"], statements].concat());
         let result = &client.send_statements(&["COMMIT"]).results[0];
@@ -181,9 +185,10 @@ fn commit_after_drop(setup: &[&str], statements: &[&str]) -> bool {
         "VACUUM",
         "CREATE TABLE other(id INTEGER PRIMARY KEY, other_id REFERENCES other)",
         CREATE_PARENT,
+        "BEGIN",
         "PRAGMA foreign_keys = SUSPEND",
     ]);
-    client.execute_all(&[setup, &["PRAGMA foreign_keys = RESUME", "BEGIN"]].concat());
+    client.execute_all(&[setup, &["COMMIT", "BEGIN"]].concat());
     client.execute_all(&[&["DROP TABLE other"], statements].concat());
     let result = &client.send_statements(&["COMMIT"]).results[0];
     if result["type"] != "ok" {
@@ -410,9 +415,10 @@ fn older_orphan_fails_no_alteration_that_keeps_its_type_and_key() {
             CREATE_PARENT,
             "CREATE TABLE other(id INTEGER PRIMARY KEY)",
             &format!("CREATE TABLE child(id, parent_id INT {key})"),
+            "BEGIN",
             "PRAGMA foreign_keys = SUSPEND",
             INSERT_ORPHAN,
-            "PRAGMA foreign_keys = RESUME",
+            "COMMIT",
         ]);
         let alteration =
             format!("ALTER TABLE child ALTER parent_id TO parent_id INT NOT NULL {key}");
@@ -436,9 +442,10 @@ fn alter_column_with_an_orphan(temporary_definition: &str) -> bool {
     client.execute_all(&[
         CREATE_PARENT,
         "CREATE TABLE child(id, parent_id INT REFERENCES parent)",
+        "BEGIN",
         "PRAGMA foreign_keys = SUSPEND",
         INSERT_ORPHAN,
-        "PRAGMA foreign_keys = RESUME",
+        "COMMIT",
         temporary_definition,
     ]);
     try_alteration(
@@ -474,9 +481,10 @@ fn alter_parent_collation(child_options: &str, child_rows: &str) -> bool {
             "CREATE TABLE child(id PRIMARY KEY, name REFERENCES parent(name)) {child_options}"
         ),
         "INSERT INTO parent VALUES ('a')",
+        "BEGIN",
         "PRAGMA foreign_keys = SUSPEND",
         &format!("INSERT INTO child VALUES {child_rows}"),
-        "PRAGMA foreign_keys = RESUME",
+        "COMMIT",
     ]);
     try_alteration(&mut client, "ALTER TABLE parent ALTER name TO name TEXT COLLATE RTRIM")
 }

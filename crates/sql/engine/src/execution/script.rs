@@ -1,0 +1,61 @@
+//! Scripts, whose application does not learn at which statement they have stopped
+//! (journal/bugs/failed-script-left-its-transaction-open.md, journal/bugs/script-after-failed-commit.md).
+
+use flotilla_hrana::{BatchStep, StreamRequest};
+
+use super::Execution;
+use super::failure::{Failure, separate_failure};
+use crate::SqlError;
+use crate::baton::Baton;
+use crate::plan::find_last_transaction_end;
+use crate::sql::{StatementKind, split_statements};
+use crate::stream::{ABORTED_CODE, Transaction};
+
+impl Execution<'_> {
+    /// An error aborts a transaction that the script has begun or would have committed, or else the application's
+    /// later writes would join it.
+    pub(super) fn run_sequence(&mut self, text: &str) -> Result<(), Failure> {
+        let mut statements = split_statements(text);
+        let mut has_been_autocommit = false;
+        let result = statements.try_for_each(|sql| {
+            has_been_autocommit |= !self.stream.has_open_transaction();
+            self.run_statement(sql, None)
+        });
+        let Some(error) = separate_failure(result)? else { return Ok(()) };
+        // The END of a trigger is not a statement of its own.
+        let is_commit = |sql| StatementKind::classify(sql) == StatementKind::Commit;
+        if self.stream.has_open_transaction() && (has_been_autocommit || statements.any(is_commit))
+        {
+            self.stream.abort_until_retry(&error.message);
+            self.roll_back_connection()?;
+        }
+        Err(error.into())
+    }
+
+    /// Returns whether `steps` are a script after a failed COMMIT, from a client that would hide its refusal. Its
+    /// other statements ask for rows, or close the stream.
+    pub(super) fn is_detached_script(&self, steps: &[BatchStep]) -> bool {
+        self.client.hides_script_errors
+            && self.job.baton.as_ref().is_some_and(Baton::has_failed_commit)
+            && self.stream.get_abort_error().is_some()
+            && matches!(self.requests, [StreamRequest::Batch(_), StreamRequest::GetAutocommit])
+            && steps.iter().all(|step| !step.statement.returns_rows)
+    }
+
+    /// Runs `steps` as on a connection without a transaction.
+    pub(super) fn run_detached_script(&mut self, steps: &[BatchStep]) -> Result<(), SqlError> {
+        let transaction = std::mem::replace(&mut self.stream.transaction, Transaction::None);
+        self.run_batch(steps)?;
+        // Outside a transaction, the client sends `close` with a script that ends its own.
+        if self.last_error.is_some() && find_last_transaction_end(steps, false).is_some() {
+            self.roll_back_connection()?;
+            self.stream.transaction = Transaction::None;
+        }
+        // After a constraint, the script may be a repair. The COMMIT that follows it must not succeed.
+        if matches!(&transaction, Transaction::Aborted(abort) if abort.error.code == ABORTED_CODE) {
+            self.roll_back_connection()?;
+            self.stream.transaction = transaction;
+        }
+        Ok(())
+    }
+}
