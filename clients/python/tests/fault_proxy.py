@@ -20,7 +20,9 @@ class Request:
 
 
 class FaultProxy(ThreadingHTTPServer):
-    """The faults are `drop_request`, `drop_response`, `bad_gateway`, `stream` and `cut_stream`."""
+    """The faults are `drop_request`, `drop_response`, `bad_gateway`, `stream` and `cut_stream`,
+    and a pair of a status and a body that replace the response.
+    """
 
     request_queue_size = 128
 
@@ -40,6 +42,8 @@ class FaultProxy(ThreadingHTTPServer):
         self.owner_urls = {}
         #: With the fault `stream`, the second half of the body waits for this.
         self.stream_gate = threading.Event()
+        #: Makes it act as a node that reaches neither the store nor its peers.
+        self.is_isolated = False
 
     def choose_fault(self, request):
         return self.faults.popleft() if self.faults else None
@@ -62,12 +66,16 @@ class ProxyHandler(BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
 
     def do_GET(self):
-        self.forward_request(None, None)
+        is_unhealthy = self.server.is_isolated and self.path == "/health"
+        self.forward_request(None, (503, b'{"code":"NOT_READY"}') if is_unhealthy else None)
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         request = Request(self.path, body, self.headers["Idempotency-Key"])
         self.server.requests.append(request)
+        if self.server.is_isolated:
+            self.server.stream_gate.wait(TIMEOUT_SECONDS)
+            return
         self.forward_request(body, self.server.choose_fault(request))
 
     def forward_request(self, body, fault):
@@ -79,6 +87,9 @@ class ProxyHandler(BaseHTTPRequestHandler):
             self.close_connection = True
         elif fault == "bad_gateway":
             self.send_error(502)
+        elif isinstance(fault, tuple):
+            self.send_response(fault[0])
+            self.send_body(fault[1], None)
         else:
             self.send_response(response.status)
             if owner_url := self.server.owner_urls.get(response.headers.get("Flotilla-Owner")):

@@ -4,9 +4,11 @@ import datetime
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 import textwrap
+import warnings
 import zoneinfo
 from concurrent.futures import ThreadPoolExecutor
 
@@ -199,3 +201,41 @@ def test_test_runner_creates_forks_and_deletes_its_databases(database, tmp_path)
     assert process.returncode == 0 and "Ran 2 tests" in process.stderr, process.stderr
     names = [entry["name"] for entry in fixture.call_admin_api("/v1/namespaces")["namespaces"]]
     assert [name for name in names if database.name in name] == [database.name]
+
+
+def test_bulk_operations_exceed_the_limits_of_one_statement(shop):
+    customers = shop.Customer.objects
+    rows = customers.bulk_create(shop.Customer(name=f"'%s{index}") for index in range(33_000))
+    assert len(customers.filter(balance=0).in_bulk(row.pk for row in rows)) == 33_000
+    assert customers.filter(name__in=[row.name for row in rows] + ["\0"]).count() == 33_000
+    assert len(customers.prefetch_related("order_set")) == 33_000
+    assert customers.bulk_update(rows[:8500], ["name", "balance"]) == 8500
+    large_rows = [shop.Customer(name=f"{index}" + "x" * (1 << 20)) for index in range(36)]
+    assert customers.bulk_update(customers.bulk_create(large_rows), ["name"]) == 36
+
+
+def test_regex_lookups_have_the_meaning_of_python(shop):
+    generator = random.Random(1)
+    characters = "ab1 \n\r<>[]{}&-:_,é\u0130\u0131iI²\u0301\x1c"
+    names = {"".join(generator.choices(characters, k=generator.randint(1, 4))) for _ in range(300)}
+    names |= {name + "\n" for name in sorted(names)[::3]}
+    shop.Customer.objects.bulk_create(shop.Customer(name=name) for name in names)
+    elements = [*characters, *"$$$^.*+?|", "(?m:$)", "(?s:.)", "(a|$)", "(?x: a#b\n)", "(?-i:i)"]
+    elements += [f"\\{letter}" for letter in "<>bbBZAwWsSdn0"] + [r"\x61", r"\u00e9", r"\141"]
+    elements += ["[[:alpha:]]", "[a&&b]", "[^\\w]", "[]a]", "[h-j-]", "[^I]", "{,2}", "{1}", "{ 1}"]
+    compared_count = 0
+    for index in range(500):
+        pattern = "".join(generator.choices(elements, k=generator.randint(1, 4)))
+        lookup, flags = [("name__regex", 0), ("name__iregex", re.IGNORECASE)][index % 2]
+        try:
+            with warnings.catch_warnings(action="ignore"):
+                expected = set(filter(re.compile(pattern, flags).search, names))
+        except re.error:
+            continue
+        query = shop.Customer.objects.filter(**{lookup: pattern}).values_list("name", flat=True)
+        try:
+            assert set(query) == expected, (lookup, pattern)
+            compared_count += 1
+        except django.db.OperationalError as error:
+            assert "possessive" in str(error), pattern
+    assert compared_count > 400

@@ -1,5 +1,6 @@
 """Values, cursors and errors."""
 
+import contextlib
 import datetime
 import decimal
 import enum
@@ -151,6 +152,23 @@ def test_closed_cursor_does_not_delay_the_next_statement(database, proxy):
     assert connection.execute("SELECT 2").fetchall() == [(2,)]
 
 
+def test_closed_cursors_end_their_queries_on_the_server(database, connection):
+    query = "SELECT value, hex(zeroblob(5000)) FROM generate_series(1, ?)"
+    # A database streams at most 16 results at once.
+    idle_connections = [
+        flotilla_db.connect(database.urls[-1], database.token, isolation_level=None)
+        for _ in range(16)
+    ]
+    for idle_connection in idle_connections:
+        idle_connection.execute(query, [2**40]).close()
+
+    def can_stream():
+        with contextlib.suppress(flotilla_db.OperationalError), connection:
+            return len(connection.execute(query, [4000]).fetchall()) == 4000
+
+    assert any(can_stream() for _ in range(10))
+
+
 def test_truncated_result_is_an_error_and_aborts_the_transaction(database, proxy, read_values):
     connection = flotilla_db.connect(proxy.url, database.token)
     connection.execute(INSERT, ["lost"])
@@ -190,6 +208,7 @@ def test_classification_ignores_comments_literals_and_letter_case():
         "END": "COMMIT",
         'PRAGMA main . "user_version" = 1': "OTHER",
         "PRAGMA foreign_keys = OFF": "FOREIGN_KEYS",
+        "PRAGMA foreign_keys ( 'SUSPEND' )": "TRANSACTION_PRAGMA",
         "PRAGMA foreign_keys ; PRAGMA user_version = 1": "PRAGMA",
         "PRAGMA table_info ( optimize )": "PRAGMA",
         "PRAGMA optimize": "MAINTENANCE",

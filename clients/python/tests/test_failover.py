@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import signal
+import socket
 import ssl
 import subprocess
 import threading
@@ -96,6 +97,24 @@ def test_tls_is_verified_and_never_dropped(database, proxy, tmp_path):
             assert connection.execute("SELECT ?", [index]).fetchone() == (index,)
         connection.close()
     assert proxy.requests == []
+
+
+def test_query_leaves_an_isolated_node(database, proxy):
+    proxy.is_isolated = True
+    connection = flotilla_db.connect(
+        proxy.url, database.token, fallback_urls=database.urls[1:], timeout=30
+    )
+    assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_large_request_leaves_a_node_that_reads_nothing(database, connection, read_values):
+    with socket.create_server(("127.0.0.1", 0)) as frozen_node:
+        url = f"http://127.0.0.1:{frozen_node.getsockname()[1]}/db/{database.name}/"
+        with flotilla_db.connect(
+            url, database.token, fallback_urls=database.urls, timeout=30
+        ) as writer:
+            writer.execute("INSERT INTO items (value) VALUES (length(?))", ["x" * 12_000_000])
+    assert read_values() == [12_000_000]
 
 
 def test_commit_leaves_a_frozen_owner(private_cluster):

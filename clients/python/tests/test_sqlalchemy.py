@@ -49,6 +49,8 @@ def get_ids(engine, model):
         ("//host:1/db/a/", "http://host:1/db/a/", {}),
         ("//:token@[::1]/db/a?secure=true", "https://[::1]/db/a", {"auth_token": "token"}),
         ("//a.host?timeout=2&secure=false", "http://a.host/", {"timeout": 2}),
+        ("//a?isolation_level=immediate", "http://a/", {"isolation_level": "IMMEDIATE"}),
+        ("//a?isolation_level=AUTOCOMMIT", "http://a/", {"isolation_level": None}),
     ],
 )
 def test_url_gives_the_arguments(url, expected_url, expected_options):
@@ -107,6 +109,36 @@ def test_transactions_that_take_the_write_lock_do_not_conflict(engine, uses_for_
         list(executor.map(add_to_balance, range(20)))
     with Session(engine) as session:
         assert session.get(Account, 1).balance == 20
+
+
+def test_workers_that_update_their_own_rows_do_not_conflict(engine):
+    with Session(engine) as session, session.begin():
+        session.add_all(Account(id=index) for index in range(3))
+
+    def add_to_balance(account_id):
+        for _ in range(20):
+            with Session(engine) as session, session.begin():
+                session.get(Account, account_id).balance += 1
+
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(add_to_balance, range(3)))
+    with Session(engine) as session:
+        assert session.scalars(select(Account.balance)).all() == [20] * 3
+
+
+def test_inserted_rows_may_exceed_one_request(engine):
+    documents = sqlalchemy.Table(
+        "documents",
+        sqlalchemy.MetaData(),
+        sqlalchemy.Column("id", sqlalchemy.Integer, primary_key=True),
+        sqlalchemy.Column("body", sqlalchemy.Text),
+    )
+    with engine.begin() as connection:
+        documents.create(connection)
+        rows = [{"body": "x" * (1 << 20)}] * 36
+        assert (
+            len(connection.execute(documents.insert().returning(documents.c.id), rows).all()) == 36
+        )
 
 
 def test_alembic_rebuilds_a_parent_atomically_and_keeps_its_children(engine):

@@ -1,7 +1,9 @@
 """Transactions, also with lost requests and responses."""
 
+import contextlib
 import os
 import time
+from unittest import mock
 
 import pytest
 
@@ -128,6 +130,52 @@ def test_commit_takes_effect_once(database, proxy, read_values, fault):
     proxy.faults += [fault] * 5
     connection.executescript("INSERT INTO items (value) VALUES ('script')")
     assert read_values() == ["transaction", "statement", "many", "script"]
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        (504, b'{"code": 504, "message": "timeout"}'),
+        (502, b'{"code": "BAD_GATEWAY", "message": "a", "error": "a"}'),
+        (500, b'{"code": "INTERNAL_ERROR", "message": "a"}'),
+        (403, b"<html>blocked</html>"),
+    ],
+)
+def test_error_of_a_proxy_hides_no_commit(database, proxy, read_values, fault):
+    connection = flotilla_db.connect(proxy.url, database.token, isolation_level=None)
+    proxy.faults.append(fault)
+    connection.execute(INSERT, ["once"])
+    assert read_values() == ["once"]
+
+
+def test_lasting_refusal_of_a_proxy_leaves_the_outcome_unknown(database, proxy, connection):
+    proxy.faults += [(404, b"not found")] * 4
+    with pytest.raises(flotilla_db.OutcomeUnknownError, match="404"):
+        flotilla_db.connect(proxy.url, database.token, isolation_level=None).execute(INSERT, [1])
+    assert len(proxy.requests) == 3
+
+
+@pytest.mark.parametrize("ending", ["commit", "rollback"])
+@pytest.mark.parametrize("failure", [OSError("disk full"), KeyboardInterrupt()])
+def test_failure_of_the_temporary_file_loses_no_later_write(
+    database, proxy, read_values, ending, failure
+):
+    connection = flotilla_db.connect(proxy.url, database.token, isolation_level=None)
+    connection.begin()
+    connection.execute(INSERT, ["first"])
+    proxy.faults.append("stream")
+    cursor = connection.execute("SELECT value FROM generate_series(1, 100000)")
+    proxy.stream_gate.set()
+    is_interrupted = isinstance(failure, KeyboardInterrupt)
+    with (
+        mock.patch("tempfile.SpooledTemporaryFile.write", side_effect=failure),
+        pytest.raises(KeyboardInterrupt) if is_interrupted else contextlib.nullcontext(),
+    ):
+        getattr(connection, ending)()
+    connection.execute(INSERT, ["later"])
+    assert read_values() == ["first"] * (ending == "commit" and not is_interrupted) + ["later"]
+    with pytest.raises(flotilla_db.OperationalError, match="incomplete"):
+        cursor.fetchall()
 
 
 @pytest.mark.parametrize("fault", LOSSES)

@@ -1,6 +1,7 @@
 """The encoding of Hrana batches, and the decoding of their results."""
 
-from collections.abc import Iterable, Iterator
+import json
+from collections.abc import Iterable, Iterator, Sequence
 
 from .errors import DatabaseError, create_error
 from .values import JsonObject, Parameters, encode_arguments, encode_json
@@ -17,13 +18,17 @@ def encode_sql(sql: str) -> bytes:
     return encode_json({"sql": sql})
 
 
-def encode_batch(statements: list[bytes], *, rolls_back: bool = False) -> bytes:
-    """Each statement runs if the previous one has succeeded. `rolls_back` undoes a failed batch."""
-    steps = [b'{"stmt":%b}' % statements[0]]
-    steps += [
+def encode_steps(statements: list[bytes]) -> list[bytes]:
+    """Each statement runs if the previous one has succeeded."""
+    return [b'{"stmt":%b}' % statements[0]] + [
         b'{"stmt":%b,"condition":{"type":"ok","step":%d}}' % (statement, index)
         for index, statement in enumerate(statements[1:])
     ]
+
+
+def encode_batch(statements: list[bytes], *, rolls_back: bool = False) -> bytes:
+    """`rolls_back` undoes a failed batch."""
+    steps = encode_steps(statements)
     if rolls_back:
         condition = {"type": "not", "cond": {"type": "is_autocommit"}}
         steps.append(encode_json({"stmt": {"sql": "ROLLBACK"}, "condition": condition}))
@@ -58,3 +63,26 @@ def split_batches(
         size_bytes += len(statement)
     if statements:
         yield statements, True
+
+
+def estimate_row_bytes(values: Iterable[object]) -> int:
+    """Returns about the size in a request of `values`, which a framework may not have adapted yet."""
+    return sum(
+        2 * memoryview(value).nbytes
+        if isinstance(value, bytes | bytearray | memoryview)
+        else len(json.dumps(value if isinstance(value, str) else repr(value)))
+        for value in values
+        if isinstance(value, str | bytes | bytearray | memoryview | dict | list | tuple)
+    )
+
+
+def limit_batch_size(row_sizes: Sequence[int], max_row_count: int) -> int:
+    """Returns the largest count, of at least 1, for which any consecutive rows fit a request."""
+    row_count, start, size_bytes = max_row_count, 0, 0
+    for end, row_bytes in enumerate(row_sizes):
+        size_bytes += row_bytes
+        while end > start and (size_bytes > _MAX_BATCH_BYTES or end - start >= row_count):
+            row_count = min(row_count, end - start)
+            size_bytes -= row_sizes[start]
+            start += 1
+    return row_count

@@ -9,6 +9,7 @@ from types import TracebackType
 from typing import Self
 
 from . import errors
+from .attributes import UnsupportedAttribute
 from .cursor import Cursor
 from .routing import Router
 from .session import Session
@@ -38,7 +39,16 @@ class Connection:
         ssl_context: Replaces the system's certificate authorities and TLS settings.
         converters: Functions that convert the values of result columns, by the first word of the
             column's declared type in lower case.
+        check_same_thread: Has no effect, since any thread may use a connection.
+        cached_statements: Has no effect, since the server caches compiled statements.
     """
+
+    # As in `sqlite3`, the assignment of any other attribute fails.
+    __slots__ = ("__weakref__", "_is_closed", "_isolation_level", "_lock", "_session", "converters")
+
+    autocommit = UnsupportedAttribute("set isolation_level = None for autocommit mode")
+    row_factory = UnsupportedAttribute("rows are tuples, whose columns cursor.description names")
+    text_factory = UnsupportedAttribute("select CAST(... AS BLOB) to get the bytes of a text")
 
     Warning = errors.Warning
     Error = errors.Error
@@ -51,8 +61,6 @@ class Connection:
     ProgrammingError = errors.ProgrammingError
     NotSupportedError = errors.NotSupportedError
 
-    _is_closed = True
-
     def __init__(
         self,
         url: str,
@@ -64,6 +72,8 @@ class Connection:
         direct_routing: bool = True,
         ssl_context: ssl.SSLContext | None = None,
         converters: Mapping[str, Converter] | None = None,
+        check_same_thread: bool = False,
+        cached_statements: int = 0,
     ) -> None:
         if not 0 < timeout < math.inf:
             raise errors.InterfaceError(f"timeout must be positive and finite, not {timeout}")
@@ -114,6 +124,11 @@ class Connection:
         with self._lock_session() as session:
             session.begin(_build_begin_sql(mode))
 
+    def acquire_write_lock(self) -> None:
+        """Takes the lock now, or with the next statement. It has no effect in autocommit mode."""
+        with self._lock_session() as session:
+            session.acquire_write_lock()
+
     def commit(self) -> None:
         """Commits exactly once. After an error other than `OutcomeUnknownError`, it has not."""
         with self._lock_session() as session:
@@ -148,7 +163,7 @@ class Connection:
 
     def __del__(self) -> None:
         # Other writers would wait for the timeout of the transaction.
-        if not self._is_closed and self._session.in_transaction:
+        if not getattr(self, "_is_closed", True) and self._session.in_transaction:
             with contextlib.suppress(Exception):
                 self._session.stream.close(has_state=False, is_finalizer=True)
 

@@ -5,6 +5,7 @@ import re
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Self
 
+from .attributes import UnsupportedAttribute
 from .errors import ProgrammingError
 from .results import Result
 from .statements import StatementKind, classify_statement
@@ -21,6 +22,20 @@ _TYPE_NAME_END = re.compile(r"[\s(]")
 
 class Cursor:
     """Decodes rows as they are fetched. The connection may run other statements meanwhile."""
+
+    __slots__ = (
+        "__weakref__",
+        "_column_converters",
+        "_is_closed",
+        "_result",
+        "arraysize",
+        "connection",
+        "description",
+        "lastrowid",
+        "rowcount",
+    )
+
+    row_factory = UnsupportedAttribute("rows are tuples, whose columns description names")
 
     def __init__(self, connection: "Connection") -> None:
         self.connection = connection

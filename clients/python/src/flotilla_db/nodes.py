@@ -1,18 +1,20 @@
 """The nodes that this process knows, each with a pool of HTTP connections."""
 
 import contextlib
+import enum
 import functools
 import os
 import ssl
 import threading
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
 import urllib3
 from urllib3.connection import HTTPConnection, HTTPSConnection
-from urllib3.util import wait_for_read
+from urllib3.util import wait_for_read, wait_for_write
 
 from .errors import InterfaceError
 
@@ -21,13 +23,38 @@ _MAX_IDLE_CONNECTION_COUNT = 64
 _PROBE_INTERVAL_SECONDS = 0.5
 _PROBE_TIMEOUT_SECONDS = 1.5
 _UNREACHABLE_SECONDS = 5.0
+#: The connect timeout also applies to each write of this size.
+_SEND_CHUNK_BYTES = 64 << 10
 
-#: Its attribute `is_frozen` is the check for the current thread's request, if that has one.
+#: Its attribute `watch` is the `_Watch` of the current thread's request, until that takes it.
 _current_request = threading.local()
+
+
+class Health(enum.Enum):
+    READY = enum.auto()
+    FROZEN = enum.auto()
+    #: It answers, but reaches neither the store nor its peers.
+    ISOLATED = enum.auto()
+    #: It may be draining, and then finishes its requests although it refuses connections.
+    UNKNOWN = enum.auto()
+
+
+@dataclass
+class _Watch:
+    deadline: float
+    has_node_failed: Callable[[], bool] | None
+
+    def wait_until(self, is_ready: Callable[[float], bool]) -> None:
+        """Raises `TimeoutError` once the node has failed, but not if it is only slow."""
+        while not is_ready(_PROBE_INTERVAL_SECONDS):
+            has_failed = self.has_node_failed is not None and self.has_node_failed()
+            if time.monotonic() > self.deadline or (has_failed and not is_ready(0)):
+                raise TimeoutError
 
 
 class _WatchedHttpConnection(HTTPConnection):
     _unsent_parts: list[bytes] | None = None
+    _watch: _Watch | None = None
 
     def connect(self) -> None:
         """Reports any failure as a `ConnectTimeoutError`, which proves that nothing was sent."""
@@ -40,12 +67,19 @@ class _WatchedHttpConnection(HTTPConnection):
 
     def request(self, *arguments: Any, **options: Any) -> None:
         """Sends the headers and the body in one write, which wakes the server only once."""
+        self._watch = vars(_current_request).pop("watch", None)
         parts = self._unsent_parts = []
         try:
             super().request(*arguments, **options)
         finally:
             self._unsent_parts = None
-        self.send(b"".join(parts))
+        data = memoryview(b"".join(parts))
+        self.send(data[:_SEND_CHUNK_BYTES])
+        data = data[_SEND_CHUNK_BYTES:]
+        while data:
+            if self._watch is not None:
+                self._watch.wait_until(functools.partial(wait_for_write, self.sock))
+            data = data[self.sock.send(data[:_SEND_CHUNK_BYTES]) :]
 
     def send(self, data: Any) -> None:
         if self._unsent_parts is None:
@@ -54,13 +88,9 @@ class _WatchedHttpConnection(HTTPConnection):
             self._unsent_parts.append(data)
 
     def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
-        """Stops waiting once the node is frozen, but not if it is only slow."""
-        is_frozen: Callable[[], bool] | None = vars(_current_request).pop("is_frozen", None)
-        if is_frozen is not None and self.sock is not None and isinstance(self.timeout, float):
-            deadline = time.monotonic() + self.timeout
-            while not wait_for_read(self.sock, _PROBE_INTERVAL_SECONDS):
-                if time.monotonic() > deadline or (is_frozen() and not wait_for_read(self.sock, 0)):
-                    raise TimeoutError
+        watch, self._watch = self._watch, None
+        if watch is not None and watch.has_node_failed is not None and self.sock is not None:
+            watch.wait_until(functools.partial(wait_for_read, self.sock))
         return super().getresponse()
 
 
@@ -121,14 +151,16 @@ class Node:
         body: bytes,
         headers: dict[str, str],
         timeout: urllib3.Timeout,
-        *,
-        is_watched: bool = False,
+        has_failed: Callable[[], bool] | None = None,
     ) -> urllib3.BaseHTTPResponse:
-        """Returns once the headers have arrived. With `is_watched`, a frozen node is a timeout."""
-        _current_request.is_frozen = self._is_frozen if is_watched else None
-        response = self._pool.urlopen(
-            "POST", path, body, headers, redirect=False, timeout=timeout, preload_content=False
-        )
+        """Returns once the headers have arrived. It times out early once `has_failed` is true."""
+        _current_request.watch = _Watch(time.monotonic() + (timeout.read_timeout or 0), has_failed)
+        try:
+            response = self._pool.urlopen(
+                "POST", path, body, headers, redirect=False, timeout=timeout, preload_content=False
+            )
+        finally:
+            _current_request.watch = None
         self.is_reachable = True
         return response
 
@@ -143,26 +175,29 @@ class Node:
             start_thread(self.probe)
         return bool(self.is_reachable)
 
-    def _fetch_version(self) -> bytes:
+    def _send_probe(self, path: str) -> urllib3.BaseHTTPResponse:
         timeout = urllib3.Timeout(total=_PROBE_TIMEOUT_SECONDS)
-        return self._pool.urlopen("GET", "/version", redirect=False, timeout=timeout).data
+        return self._pool.urlopen("GET", path, redirect=False, timeout=timeout)
 
     def probe(self) -> None:
         """Sends no token: from the client's network, a node's address may be another service's."""
         try:
-            self.is_reachable = self._fetch_version().startswith(b"flotilla ")
+            is_node = self._send_probe("/version").data.startswith(b"flotilla ")
+            self.is_reachable = is_node and self.fetch_health() is not Health.ISOLATED
         except urllib3.exceptions.HTTPError:
             self.mark_unreachable()
 
-    def _is_frozen(self) -> bool:
-        """Only a timeout counts: a draining node refuses connections, but finishes its requests."""
+    def fetch_health(self) -> Health:
         try:
-            self._fetch_version()
+            response = self._send_probe("/health")
         except urllib3.exceptions.NewConnectionError:
-            return False
+            return Health.UNKNOWN
         except urllib3.exceptions.HTTPError as error:
-            return isinstance(error, urllib3.exceptions.TimeoutError)
-        return False
+            is_timeout = isinstance(error, urllib3.exceptions.TimeoutError)
+            return Health.FROZEN if is_timeout else Health.UNKNOWN
+        if b"NOT_READY" in response.data and b"draining" not in response.data:
+            return Health.ISOLATED
+        return Health.READY if response.status == 200 else Health.UNKNOWN
 
 
 _nodes: dict[tuple[str, ssl.SSLContext | None], Node] = {}

@@ -16,7 +16,7 @@ from .values import encode_json
 
 _MAX_ROUTE_COUNT = 100_000
 _VERIFICATION_INTERVAL_SECONDS = 30.0
-_VERIFICATION_TIMEOUT = urllib3.Timeout(total=5.0)
+_VERIFICATION_TIMEOUT = urllib3.Timeout(connect=5.0, read=5.0)
 
 
 @dataclass

@@ -1,5 +1,6 @@
 """The result of a statement, and the incremental reader of a response of `/v3/cursor`."""
 
+import contextlib
 import tempfile
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ import urllib3
 
 from .entries import parse_entries
 from .errors import DatabaseError, OperationalError, create_error
+from .read_log import MAX_SIZE_BYTES as MAX_TRANSCRIPT_BYTES
 from .routing import Response
 from .values import JsonObject, Row, decode_row
 
@@ -28,6 +30,12 @@ class CursorBody:
         self._on_failure = on_failure
         self._failure_cause: object = "it ended early"
         self.is_abandoned = False
+        #: Set outside a transaction. The server would otherwise keep the query until the next one.
+        self.disconnects_at_close = False
+        #: The chunks so far, or none once they are too large for a `ReadLog`.
+        self.transcript: list[bytes] = []
+        self._received_bytes = 0
+        self._record_chunk(self._content)
 
     def read_entries(self) -> list[JsonObject]:
         """Returns at least one entry."""
@@ -49,30 +57,58 @@ class CursorBody:
 
     def release_stream(self, *, can_interrupt: bool) -> None:
         """Reads the rest of the response into a temporary file, so that another request can run."""
-        if self._http_response is None:
-            return
-        if self.is_abandoned:
-            if can_interrupt:
+        is_interrupted, self.disconnects_at_close = self.disconnects_at_close, False
+        try:
+            if not self.is_abandoned and self._http_response is not None:
+                self._spool_response()
+            if can_interrupt or is_interrupted:
                 self._disconnect()
             while self._receive_chunk():
                 pass
-            return
-        self._spool = tempfile.SpooledTemporaryFile(_MAX_SPOOL_MEMORY_BYTES)  # noqa: SIM115
-        try:
-            while chunk := self._receive_chunk():
-                self._spool.write(chunk)
-        finally:
-            self._disconnect()
-            self._spool.seek(0)
+        except BaseException as error:
+            self._fail(error)
+            raise
 
     def close(self) -> None:
-        """Discards the remaining entries."""
+        """Discards the remaining entries. It takes no lock, so a finalizer can call it."""
         self.is_abandoned, self._content = True, b""
+        if self.disconnects_at_close and self._http_response is not None:
+            self._http_response.close()
         if self._spool is not None:
-            self._spool.close()
+            # It flushes its buffer, which a full disk refuses.
+            with contextlib.suppress(OSError):
+                self._spool.close()
             self._spool = None
 
+    def _spool_response(self) -> None:
+        """An error of the file fails only this cursor, and not the statement that follows it."""
+        spool = self._spool = tempfile.SpooledTemporaryFile(_MAX_SPOOL_MEMORY_BYTES)  # noqa: SIM115
+        try:
+            while (chunk := self._receive_chunk()) and not self.is_abandoned:
+                spool.write(chunk)
+            if not self.is_abandoned:
+                spool.seek(0)
+        except OSError as error:
+            self._failure_cause = f"its temporary file failed: {error}"
+            self.close()
+
+    def _fail(self, cause: BaseException) -> None:
+        self._failure_cause = cause
+        self._on_failure()
+        self._disconnect()
+        if not isinstance(cause, urllib3.exceptions.HTTPError):
+            self.close()
+
+    def _record_chunk(self, chunk: bytes) -> None:
+        self._received_bytes += len(chunk)
+        if self._received_bytes <= MAX_TRANSCRIPT_BYTES:
+            self.transcript.append(chunk)
+        else:
+            self.transcript.clear()
+
     def _read_chunk(self) -> bytes:
+        if self.is_abandoned:
+            return b""
         return self._receive_chunk() if self._spool is None else self._spool.read(_CHUNK_BYTES)
 
     def _receive_chunk(self) -> bytes:
@@ -81,12 +117,11 @@ class CursorBody:
         try:
             chunk = self._http_response.read1(_CHUNK_BYTES)
         except BaseException as error:
-            self._failure_cause = error
-            self._disconnect()
-            self._on_failure()
+            self._fail(error)
             if isinstance(error, urllib3.exceptions.HTTPError):
                 return b""
             raise
+        self._record_chunk(chunk)
         if not chunk:
             self._http_response.release_conn()
             self._http_response = None
@@ -109,6 +144,8 @@ class Result:
     #: The source of further rows.
     body: CursorBody | None = None
     error: DatabaseError | None = None
+    #: That of the body, which it outlasts.
+    transcript: list[bytes] = field(default_factory=list)
 
     @classmethod
     def from_json(cls, fields: JsonObject) -> "Result":
@@ -127,6 +164,8 @@ class Result:
             elif entry_type in ("step_end", "step_error", "error"):
                 self.error = create_error(entry["error"]) if "error" in entry else None
                 if self.body is not None:
+                    # Only the end of the HTTP body remains, after which its socket is reusable.
+                    self.body.disconnects_at_close = False
                     self.body.close()
                     self.body.release_stream(can_interrupt=False)
                 self.body = None
@@ -134,8 +173,13 @@ class Result:
 
     def load_rows(self) -> bool:
         """Returns whether `rows` has a row. Raises the statement's error after its last row."""
-        while not self.rows and self.body is not None:
-            self.add_entries(self.body.read_entries())
+        try:
+            while not self.rows and self.body is not None:
+                self.add_entries(self.body.read_entries())
+        except BaseException:
+            # Another call would continue behind the entries that the exception has lost.
+            self.close()
+            raise
         if not self.rows and self.error is not None:
             raise self.error
         return bool(self.rows)

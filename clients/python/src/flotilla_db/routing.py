@@ -1,6 +1,7 @@
 """Sends one attempt of a request to the database's owner, or else to a configured node."""
 
 import json
+import re
 import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -8,12 +9,16 @@ from dataclasses import dataclass
 import urllib3
 
 from .errors import DatabaseError, InterfaceError, OperationalError, create_error
-from .nodes import Node, get_node, split_url
+from .nodes import Health, Node, get_node, split_url
 from .owners import OwnerTable, Route, get_owner_table, get_route
 
 _CONNECT_TIMEOUT_SECONDS = 3.0
-#: urllib3 applies the connect timeout to sending too, which suits only a body up to this size.
-_MAX_SMALL_BODY_BYTES = 64 << 10
+_SERVER_ERROR_CODES = {
+    500: ("INTERNAL_ERROR", "STORAGE_ERROR"),
+    503: ("NOT_READY", "QUEUE_TIMEOUT", "UNAVAILABLE"),
+    504: ("OUTCOME_UNKNOWN",),
+    507: ("DISK_FULL",),
+}
 
 
 @dataclass
@@ -35,14 +40,24 @@ class Response:
     http_response: urllib3.BaseHTTPResponse
 
 
-def _create_status_error(response: urllib3.BaseHTTPResponse, body: bytes) -> AttemptError:
+def _decode_node_error(status: int, body: bytes) -> DatabaseError | None:
+    """Returns `None` unless `body` has exactly the form that a node sends with `status`."""
     try:
-        error = create_error(json.loads(body))
-        may_have_run = error.code == "OUTCOME_UNKNOWN"
-    except (ValueError, KeyError, TypeError):
-        # A proxy has answered.
-        error = OperationalError(f"HTTP status {response.status}: {body[:200]!r}")
-        may_have_run = not 300 <= response.status < 500 or response.status in (408, 499)
+        fields = json.loads(body)
+        code, message = fields["code"], fields["message"]
+        has_form = fields == {"code": code, "message": message, "error": message}
+        has_code = code in _SERVER_ERROR_CODES.get(status, ()) or 400 <= status < 500
+        is_node_error = has_form and has_code and re.fullmatch("[A-Z_]+", code)
+    except (ValueError, LookupError, TypeError):
+        return None
+    return create_error(fields) if is_node_error else None
+
+
+def _create_status_error(response: urllib3.BaseHTTPResponse, body: bytes) -> AttemptError:
+    """A proxy can send any status after a node has run the request."""
+    error = _decode_node_error(response.status, body)
+    may_have_run = error is None or error.code == "OUTCOME_UNKNOWN"
+    error = error or OperationalError(f"HTTP status {response.status}: {body[:200]!r}")
     return AttemptError(error, may_have_run=may_have_run, status=response.status)
 
 
@@ -111,19 +126,27 @@ class Router:
 
         return sorted(dict.fromkeys(nodes), key=has_failed)
 
+    def _has_failed(self, node: Node) -> bool:
+        """Returns whether a request should stop waiting for `node`."""
+        health = node.fetch_health()
+        return health is Health.FROZEN or (
+            health is Health.ISOLATED
+            and any(other.fetch_health() is Health.READY for other in self._list_fallback_nodes())
+        )
+
     def _post_to_node(
         self, node: Node, endpoint: str, body: bytes, headers: dict[str, str], timeout: float
     ) -> Response:
-        is_small = len(body) <= _MAX_SMALL_BODY_BYTES
-        connect_timeout = min(timeout, _CONNECT_TIMEOUT_SECONDS) if is_small else timeout
+        connect_timeout = min(timeout, _CONNECT_TIMEOUT_SECONDS)
+        # A probe of a load balancer says nothing about the node that has the request.
+        is_watched = len(self._entry_nodes) > 1 or node is self._route.owner
         try:
             response = node.post(
                 self._path + endpoint,
                 body,
                 headers,
                 urllib3.Timeout(connect=connect_timeout, read=timeout),
-                # A probe of a load balancer says nothing about the node that has the request.
-                is_watched=len(self._entry_nodes) > 1 or node is self._route.owner,
+                (lambda: self._has_failed(node)) if is_watched else None,
             )
             is_streamed = endpoint == "v3/cursor" and "Content-Length" not in response.headers
             content = None if is_streamed and response.status == 200 else response.read()

@@ -12,8 +12,17 @@ from .batches import (
     split_batches,
 )
 from .errors import OperationalError, ProgrammingError, create_error
+from .read_log import ReadLog, encode_outcomes
 from .results import Result
-from .statements import StatementKind, classify_statement
+from .statements import (
+    StatementKind,
+    check_one_statement,
+    classify_statement,
+    has_with_clause,
+    is_deferred_begin,
+    parse_boolean_pragma,
+    split_script,
+)
 from .stream import Stream
 from .values import JsonObject, Parameters, encode_arguments, encode_json
 
@@ -28,6 +37,7 @@ _KINDS_WITH_IMPLICIT_BEGIN = {
     StatementKind.INSERT,
     StatementKind.UPDATE_OR_DELETE,
     StatementKind.SAVEPOINT,
+    StatementKind.TRANSACTION_PRAGMA,
     StatementKind.OTHER,
 }
 _KINDS_WITHOUT_WRITE = {
@@ -36,8 +46,21 @@ _KINDS_WITHOUT_WRITE = {
     StatementKind.PRAGMA,
     StatementKind.FOREIGN_KEYS,
 }
+_REPEATABLE_KINDS = _KINDS_WITHOUT_WRITE | {
+    StatementKind.RELEASE,
+    StatementKind.ROLLBACK_TO,
+    StatementKind.TRANSACTION_PRAGMA,
+}
 #: The kinds that may leave a pragma or a temporary object on the server.
-_STATEFUL_KINDS = {StatementKind.PRAGMA, StatementKind.MAINTENANCE, StatementKind.OTHER}
+_STATEFUL_KINDS = {
+    StatementKind.PRAGMA,
+    StatementKind.FOREIGN_KEYS,
+    StatementKind.TRANSACTION_PRAGMA,
+    StatementKind.MAINTENANCE,
+    StatementKind.OTHER,
+}
+_ROW_CHANGE_KINDS = (StatementKind.INSERT, StatementKind.UPDATE_OR_DELETE)
+_BEGIN_IMMEDIATE = "BEGIN IMMEDIATE"
 
 
 class Session:
@@ -46,6 +69,8 @@ class Session:
         #: The statement that begins an implicit transaction, or `None` in autocommit mode.
         self.implicit_begin_sql: str | None = None
         self.may_have_server_state = False
+        #: An assignment of `foreign_keys`, which the server can keep only after the transaction.
+        self._pending_pragma_sql: str | None = None
         self._clear_transaction()
 
     def _clear_transaction(self) -> None:
@@ -57,6 +82,12 @@ class Session:
         self._has_only_queries = True
         #: Whether SAVEPOINT or a script has begun the transaction, so that RELEASE can commit it.
         self._can_release_commit = False
+        #: Whether `sqlite3` would have a transaction too, or `None` if that depends on savepoints.
+        self._has_sqlite3_transaction: bool | None = False
+        #: Present while the transaction has no write lock, and can be repeated.
+        self._read_log: ReadLog | None = None
+        #: The code of the statements that follow the loss of the server's transaction.
+        self._abort_code = "TRANSACTION_ABORTED"
 
     def detach_after_fork(self) -> None:
         self.stream.detach_after_fork(has_state=self.may_have_server_state)
@@ -67,11 +98,20 @@ class Session:
             raise OperationalError("cannot start a transaction within a transaction")
         self._clear_transaction()
         self.in_transaction, self._pending_begin_sql = True, begin_sql
+        self._read_log = ReadLog() if is_deferred_begin(begin_sql) else None
+
+    def acquire_write_lock(self) -> None:
+        self._begin_implicitly(StatementKind.QUERY)
+        read_log, self._read_log = self._read_log, None
+        if read_log is not None and self._prepare_request() is not None:
+            self._pending_begin_sql = _BEGIN_IMMEDIATE
+        elif read_log is not None:
+            self._repeat_reads(read_log)
 
     def commit(self, sql: str = "COMMIT") -> None:
         """Ends the transaction in any case: one that cannot commit is rolled back."""
         try:
-            if self._prepare_request() is None and self.in_transaction:
+            if self.in_transaction and self._prepare_request() is None:
                 self._send_commit([], [encode_sql(sql)], can_commit=not self._has_only_queries)
         finally:
             self.rollback()
@@ -88,34 +128,39 @@ class Session:
         if kind is StatementKind.EMPTY:
             return Result()
         if self.in_transaction and kind in (StatementKind.COMMIT, StatementKind.ROLLBACK):
-            if classify_statement(sql.partition(";")[2]) is not StatementKind.EMPTY:
-                raise ProgrammingError("execute() takes one statement; use executescript()")
+            check_one_statement(sql)
             self.commit(sql) if kind is StatementKind.COMMIT else self.rollback()
             return Result()
         if kind in _NON_TRANSACTIONAL_KINDS:
             self._end_implicit_queries()
-        if kind is StatementKind.QUERY:
-            self._begin_implicitly(kind)
-            begin_sql = self._prepare_request()
-            with self._track_transaction():
-                return self.stream.run_query(statement, begin_sql)
         encoded_statement = encode_json(statement)
         self._begin_implicitly(kind)
+        if kind is StatementKind.QUERY:
+            return self._run_query(encoded_statement)
         self.may_have_server_state |= kind in _STATEFUL_KINDS
-        return Result.from_json(self._run_statements([], [encoded_statement], kind)[0])
+        if kind is StatementKind.FOREIGN_KEYS and self._must_emulate_foreign_keys():
+            check_one_statement(sql)
+            self._assign_foreign_keys(sql)
+            return Result()
+        self._track_sqlite3_transaction(sql, kind)
+        (fields,) = self._run_statements([], [encoded_statement], kind)
+        if kind is StatementKind.BEGIN and is_deferred_begin(sql):
+            self._read_log = ReadLog()
+        return Result.from_json(fields)
 
     def execute_many(self, sql: str, parameter_sets: Iterable[Parameters]) -> int:
         """Returns the number of changed rows. In autocommit mode, all or none are committed."""
         kind = classify_statement(sql)
-        if kind not in (StatementKind.INSERT, StatementKind.UPDATE_OR_DELETE):
+        if kind not in _ROW_CHANGE_KINDS:
             raise ProgrammingError("executemany() takes an INSERT, UPDATE, DELETE or REPLACE")
         store_sql = encode_json({"type": "store_sql", "sql_id": STORED_SQL_ID, "sql": sql})
         row_count, has_own_transaction = 0, False
         try:
             for statements, is_last in split_batches(sql, parameter_sets):
                 self._begin_implicitly(kind)
+                self._track_sqlite3_transaction(sql, kind)
                 if not self.in_transaction:
-                    self.begin("BEGIN IMMEDIATE")
+                    self.begin(_BEGIN_IMMEDIATE)
                     has_own_transaction = True
                 if has_own_transaction and is_last:
                     statements.append(encode_sql("COMMIT"))
@@ -132,15 +177,48 @@ class Session:
         """Runs `sql` as it is written, inside the transaction if there is one."""
         if classify_statement(sql) in _NON_TRANSACTIONAL_KINDS:
             self._end_implicit_queries()
+        self.may_have_server_state, self._has_sqlite3_transaction = True, False
+        needs_parts = self._pending_pragma_sql is not None or "foreign_keys" in sql.lower()
+        for part in split_script(sql) if self._is_implicit and needs_parts else [sql]:
+            # `sqlite3` commits before a script, so its pragmas apply after any statement.
+            if self._is_implicit and classify_statement(part) is StatementKind.FOREIGN_KEYS:
+                self._assign_foreign_keys(part)
+            else:
+                self._run_script(part)
+
+    def _run_script(self, sql: str) -> None:
         if self._prepare_request() is not None:
             self._run_statements([], [], StatementKind.OTHER)
-        self.may_have_server_state = True
-        self._is_implicit, self._has_only_queries, self._can_release_commit = False, False, True
+        if not self.in_transaction:
+            self._clear_transaction()
+        self._has_only_queries, self._can_release_commit, self._read_log = False, True, None
         request = encode_json({"sql": sql, "type": "sequence"})
         with self._track_transaction():
             (result,) = self.stream.run_pipeline([request], can_commit=True)
             if result["type"] == "error":
                 raise create_error(result["error"])
+
+    def _track_sqlite3_transaction(self, sql: str, kind: StatementKind) -> None:
+        """`sqlite3` begins a transaction only for a savepoint, or a row change without WITH."""
+        if self._has_sqlite3_transaction is False and kind is StatementKind.SAVEPOINT:
+            self._has_sqlite3_transaction = None
+        elif self._has_sqlite3_transaction is False and kind in _ROW_CHANGE_KINDS:
+            self._has_sqlite3_transaction = not has_with_clause(sql)
+
+    def _must_emulate_foreign_keys(self) -> bool:
+        """Returns whether the server would ignore an assignment that `sqlite3` would apply."""
+        if self._is_implicit and self._has_sqlite3_transaction is None:
+            raise OperationalError(
+                "PRAGMA foreign_keys has no effect inside a transaction; commit or roll back first"
+            )
+        return self._is_implicit and not self._has_sqlite3_transaction
+
+    def _assign_foreign_keys(self, sql: str) -> None:
+        """Applies the assignment `sql` to the rest of the transaction, and again after its end."""
+        is_enabled = parse_boolean_pragma(sql)
+        statement = encode_sql(f"PRAGMA foreign_keys = {'RESUME' if is_enabled else 'SUSPEND'}")
+        self._run_statements([], [statement], StatementKind.TRANSACTION_PRAGMA)
+        self._pending_pragma_sql = f"PRAGMA foreign_keys = {int(is_enabled)}"
 
     def _begin_implicitly(self, kind: StatementKind) -> None:
         if self.in_transaction or self.implicit_begin_sql is None:
@@ -156,10 +234,18 @@ class Session:
 
     def _prepare_request(self) -> str | None:
         """Returns the BEGIN that must precede the next statement."""
+        if self.stream.has_transaction and not self.in_transaction:
+            # An exception has interrupted the end of a transaction, which no statement may join.
+            self.stream.reset()
         self.stream.finish_response()
         if self.in_transaction and not (self.stream.has_transaction or self._pending_begin_sql):
             message = "an earlier error has aborted the transaction; roll it back and run it again"
-            raise OperationalError(message, "TRANSACTION_ABORTED")
+            raise OperationalError(message, self._abort_code)
+        if self._pending_pragma_sql is not None and not self.stream.has_transaction:
+            request = encode_batch([encode_sql(self._pending_pragma_sql)])
+            if error := decode_batch(self.stream.run_pipeline([request])[0])[1]:
+                raise error
+            self._pending_pragma_sql = None
         return self._pending_begin_sql
 
     @contextlib.contextmanager
@@ -173,6 +259,16 @@ class Session:
             if self.stream.has_transaction:
                 self.in_transaction, self._pending_begin_sql = True, None
 
+    def _run_query(self, statement: bytes) -> Result:
+        begin_sql = self._prepare_request()
+        # A failed statement ends the log.
+        read_log, self._read_log = self._read_log, None
+        with self._track_transaction():
+            result = self.stream.run_query(statement, begin_sql)
+            if read_log is not None and read_log.add_statement(statement, result.transcript):
+                self._read_log = read_log
+        return result
+
     def _run_statements(
         self, store_requests: list[bytes], statements: list[bytes], kind: StatementKind
     ) -> list[JsonObject]:
@@ -183,8 +279,45 @@ class Session:
             self._clear_transaction()
             self._can_release_commit = kind is StatementKind.SAVEPOINT
         self._has_only_queries &= kind in _KINDS_WITHOUT_WRITE
+        read_log, self._read_log = self._read_log, None
         with self._track_transaction():
-            return self._send_batch(store_requests, statements, can_commit, rolls_back=False)
+            try:
+                results = self._send_batch(store_requests, statements, can_commit)
+            except OperationalError as error:
+                is_stale = error.code == "SQLITE_BUSY" and self.stream.has_transaction
+                if not (is_stale and read_log is not None and self._repeat_reads(read_log)):
+                    raise
+                return self._send_batch(store_requests, statements, can_commit)
+            if kind in _REPEATABLE_KINDS and read_log is not None:
+                has_room = read_log.add_statement(statements[0], results[0])
+                self._read_log = read_log if has_room else None
+        return results
+
+    def _repeat_reads(self, read_log: ReadLog) -> bool:
+        """Begins the transaction again with the write lock, and aborts it if a result differs.
+
+        Returns false, without a request, if `read_log` lacks a result.
+        """
+        expected_outcomes = read_log.decode_outcomes()
+        if None in expected_outcomes:
+            return False
+        prefix = [encode_sql("ROLLBACK"), encode_sql(_BEGIN_IMMEDIATE)]
+        try:
+            request = encode_batch(prefix + read_log.statements)
+            results, error = decode_batch(self.stream.run_pipeline([request])[0])
+            if error is not None and len(results) < len(prefix):
+                raise error
+            if encode_outcomes(results[len(prefix) :]) != expected_outcomes:
+                self._abort_code = "SQLITE_BUSY"
+                raise OperationalError(
+                    "database is locked: another transaction has changed what this one has read;"
+                    " roll back and retry, or use the isolation level IMMEDIATE",
+                    self._abort_code,
+                )
+        except BaseException:
+            self.stream.rollback()
+            raise
+        return True
 
     def _send_commit(
         self, store_requests: list[bytes], statements: list[bytes], *, can_commit: bool
@@ -204,7 +337,7 @@ class Session:
         statements: list[bytes],
         can_commit: bool,
         *,
-        rolls_back: bool,
+        rolls_back: bool = False,
     ) -> list[JsonObject]:
         begin_sql = self._prepare_request()
         had_transaction = self.stream.has_transaction

@@ -4,18 +4,38 @@ import importlib
 from typing import Any, cast
 
 from sqlalchemy import exc, util
-from sqlalchemy.dialects.sqlite.base import SQLiteDialect
+from sqlalchemy.dialects.sqlite.base import SQLiteDialect, SQLiteExecutionContext
 from sqlalchemy.engine import URL, Connection
-from sqlalchemy.engine.interfaces import DBAPIConnection
+from sqlalchemy.engine.interfaces import DBAPIConnection, ExecuteStyle
 
+from .batches import estimate_row_bytes, limit_batch_size
 from .connection import Connection as DriverConnection
 
 #: The driver's `isolation_level` for each of the dialect's. Both modes are serializable.
 _TRANSACTION_MODES = {"SERIALIZABLE": "DEFERRED", "IMMEDIATE": "IMMEDIATE", "AUTOCOMMIT": None}
-_QUERY_PARAMETERS = {"secure", "timeout", "direct_routing", "fallback_url"}
+_QUERY_PARAMETERS = {
+    "secure",
+    "timeout",
+    "direct_routing",
+    "fallback_url",
+    "isolation_level",
+    "check_same_thread",
+}
+
+
+class FlotillaExecutionContext(SQLiteExecutionContext):
+    def pre_exec(self) -> None:
+        """Keeps each INSERT of many rows within the server's limit on a request."""
+        if self.execute_style is ExecuteStyle.INSERTMANYVALUES:
+            name = "insertmanyvalues_page_size"
+            row_count = self.execution_options.get(name, self.dialect.insertmanyvalues_page_size)
+            rows = (row.values() if isinstance(row, dict) else row for row in self.parameters)
+            row_count = limit_batch_size(list(map(estimate_row_bytes, rows)), row_count)
+            self.execution_options = self.execution_options.union({name: row_count})
 
 
 class FlotillaDialect(SQLiteDialect):
+    execution_ctx_cls = FlotillaExecutionContext
     driver = "flotilla"
     supports_statement_cache = True
     returns_native_bytes = True
@@ -40,6 +60,13 @@ class FlotillaDialect(SQLiteDialect):
             options["timeout"] = float(query["timeout"][-1])
         if "direct_routing" in query:
             options["direct_routing"] = util.asbool(query["direct_routing"][-1])
+        if "isolation_level" in query:
+            level = query["isolation_level"][-1].upper()
+            if level not in _TRANSACTION_MODES:
+                raise exc.ArgumentError(
+                    f"isolation_level must be one of {list(_TRANSACTION_MODES)}, not {level!r}"
+                )
+            options["isolation_level"] = _TRANSACTION_MODES[level]
         scheme = "https" if util.asbool(query.get("secure", ["false"])[-1]) else "http"
         host = f"[{url.host}]" if ":" in url.host else url.host
         port = f":{url.port}" if url.port else ""
@@ -65,12 +92,10 @@ class FlotillaDialect(SQLiteDialect):
         return cast(DriverConnection, dbapi_conn).isolation_level is None
 
     def do_execute(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
-        """SQLite has no row locks, so a first query with `with_for_update()` takes the write lock."""
+        """SQLite has no row locks, so a query with `with_for_update()` takes the write lock."""
         query = getattr(getattr(context, "compiled", None), "statement", None)
-        connection: DriverConnection = cursor.connection
-        can_begin = connection.isolation_level is not None and not connection.in_transaction
-        if can_begin and getattr(query, "_for_update_arg", None) is not None:
-            connection.begin("IMMEDIATE")
+        if getattr(query, "_for_update_arg", None) is not None:
+            cursor.connection.acquire_write_lock()
         cursor.execute(statement, parameters)
 
     def do_ping(self, dbapi_connection: DBAPIConnection) -> bool:

@@ -2,9 +2,12 @@
 
 import enum
 import functools
+import itertools
 import re
 from collections.abc import Callable, Iterator
 from typing import TypeVar
+
+from .errors import ProgrammingError
 
 _T = TypeVar("_T")
 
@@ -33,6 +36,8 @@ class StatementKind(enum.Enum):
     PRAGMA = enum.auto()
     #: An assignment of `PRAGMA foreign_keys`, which has no effect inside a transaction.
     FOREIGN_KEYS = enum.auto()
+    #: An assignment that lasts to the end of its transaction, as `foreign_keys = SUSPEND` does.
+    TRANSACTION_PRAGMA = enum.auto()
     #: It commits, and begins no transaction, because `VACUUM` fails inside one.
     MAINTENANCE = enum.auto()
     #: A schema change, or an invalid statement.
@@ -62,6 +67,8 @@ _KINDS_BY_ASSIGNED_PRAGMA = {
     "FOREIGN_KEYS": StatementKind.FOREIGN_KEYS,
     "USER_VERSION": StatementKind.OTHER,
 }
+_TRANSACTION_PRAGMA_VALUES = ("SUSPEND", "RESUME", "IMMEDIATE", "VERIFY")
+_QUOTES = "'\"`[]"
 
 
 def _cache_short_sql(analyze: Callable[[str], _T]) -> Callable[[str], _T]:
@@ -85,15 +92,21 @@ def _find_main_keyword(tokens: Iterator[str]) -> str:
     return "WITH"
 
 
+def _read_pragma_value(tokens: Iterator[str]) -> str:
+    return next((token for token in tokens if token not in ("=", "(", "+")), "").strip(_QUOTES)
+
+
 def _classify_pragma(tokens: Iterator[str]) -> StatementKind:
     name = next_token = ""
     for next_token in tokens:
         if next_token in ("=", "(", ";"):
             break
-        name = next_token.strip("'\"`[]")
+        name = next_token.strip(_QUOTES)
     if name in ("INCREMENTAL_VACUUM", "OPTIMIZE"):
         return StatementKind.MAINTENANCE
     if next_token in ("=", "("):
+        if name == "FOREIGN_KEYS" and _read_pragma_value(tokens) in _TRANSACTION_PRAGMA_VALUES:
+            return StatementKind.TRANSACTION_PRAGMA
         return _KINDS_BY_ASSIGNED_PRAGMA.get(name, StatementKind.PRAGMA)
     return StatementKind.PRAGMA
 
@@ -110,6 +123,44 @@ def classify_statement(sql: str) -> StatementKind:
     elif keyword == "PRAGMA":
         return _classify_pragma(tokens)
     return _KINDS_BY_KEYWORD.get(keyword, StatementKind.OTHER)
+
+
+def parse_boolean_pragma(sql: str) -> bool:
+    """Returns the value that `sql` assigns. SQLite reads an unknown word as false."""
+    tokens = map(str.upper, _split_tokens(sql))
+    value = _read_pragma_value(itertools.dropwhile(lambda token: token not in ("=", "("), tokens))
+    return value in ("ON", "YES", "TRUE") or re.match("0*[1-9]", value) is not None
+
+
+def has_with_clause(sql: str) -> bool:
+    return next(_split_tokens(sql), "").upper() == "WITH"
+
+
+def is_deferred_begin(sql: str) -> bool:
+    return set(map(str.upper, _split_tokens(sql))) <= {"BEGIN", "DEFERRED", "TRANSACTION", ";"}
+
+
+def check_one_statement(sql: str) -> None:
+    """For a statement without a trigger's body that the server does not get."""
+    tokens = itertools.dropwhile(lambda token: token == ";", _split_tokens(sql))
+    if set(itertools.dropwhile(lambda token: token != ";", tokens)) - {";"}:
+        raise ProgrammingError("execute() takes one statement; use executescript()")
+
+
+def split_script(sql: str) -> list[str]:
+    """Splits around each assignment of `foreign_keys`, and after each end of a transaction.
+
+    The END of a trigger counts too, which is harmless because it ends a statement.
+    """
+    ends = [match.end() for match in _TOKEN.finditer(sql) if match[1] == ";"]
+    offsets = {0, len(sql)}
+    for start, end in itertools.pairwise([0, *ends, len(sql)]):
+        kind = classify_statement(sql[start:end])
+        if kind is StatementKind.FOREIGN_KEYS:
+            offsets |= {start, end}
+        elif kind in (StatementKind.COMMIT, StatementKind.ROLLBACK):
+            offsets.add(end)
+    return [sql[start:end] for start, end in itertools.pairwise(sorted(offsets))]
 
 
 @_cache_short_sql

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
+from .batches import encode_sql, encode_steps
 from .errors import DatabaseError, OperationalError, OutcomeUnknownError, create_error
 from .results import CursorBody, Result
 from .routing import AttemptError, Response, Router
@@ -71,12 +72,14 @@ class Stream:
             body.release_stream(can_interrupt=not (self.has_transaction and keeps_transaction))
 
     def rollback(self) -> None:
-        self.finish_response(keeps_transaction=False)
-        if self.has_transaction:
-            with contextlib.suppress(DatabaseError):
-                self.run_pipeline([_ROLLBACK_REQUEST], timeout=_ROLLBACK_TIMEOUT_SECONDS)
-        if self.has_transaction:
-            self.reset()
+        try:
+            self.finish_response(keeps_transaction=False)
+            if self.has_transaction:
+                with contextlib.suppress(DatabaseError):
+                    self.run_pipeline([_ROLLBACK_REQUEST], timeout=_ROLLBACK_TIMEOUT_SECONDS)
+        finally:
+            if self.has_transaction:
+                self.reset()
         if self.needs_reset and not self.is_broken:
             # Frees the write lock now.
             with contextlib.suppress(DatabaseError):
@@ -89,17 +92,14 @@ class Stream:
         fields = b'"requests":[%b]' % b",".join([*requests, b'{"type":"get_autocommit"}'])
         return self._run("v3/pipeline", fields, self._decode_pipeline, can_commit, timeout)
 
-    def run_query(self, statement: JsonObject, begin_sql: str | None) -> Result:
+    def run_query(self, statement: bytes, begin_sql: str | None) -> Result:
         """Returns once the first row is known. `statement` must not write."""
-        steps: list[JsonObject] = [{"stmt": statement}]
-        if begin_sql is not None:
-            steps[0]["condition"] = {"type": "ok", "step": 0}
-            steps.insert(0, {"stmt": {"sql": begin_sql}})
+        prefix = [] if begin_sql is None else [encode_sql(begin_sql)]
 
         def decode_response(response: Response) -> Result:
             return self._decode_cursor(response, has_begin=begin_sql is not None)
 
-        fields = b'"batch":{"steps":%b}' % encode_json(steps)
+        fields = b'"batch":{"steps":[%b]}' % b",".join(encode_steps([*prefix, statement]))
         result = self._run("v3/cursor", fields, decode_response)
         result.load_rows()
         return result
@@ -166,7 +166,7 @@ class Stream:
         """Repeats the request with one key until its outcome is known."""
         key = secrets.token_hex(16)
         attempt_timeout = _FIRST_ATTEMPT_TIMEOUT_SECONDS
-        may_have_committed = False
+        may_have_committed, refusal_count = False, 0
         for seconds in self._wait_for_attempts(min(timeout, _MAX_REPETITION_SECONDS)):
             try:
                 return self._router.post(endpoint, body, key, min(seconds, attempt_timeout))
@@ -174,6 +174,10 @@ class Stream:
                 failure = attempt_error
             attempt_timeout *= 2
             may_have_committed |= failure.may_have_run
+            # A proxy's refusal proves nothing, but a wrong URL must not take the whole timeout.
+            refusal_count += failure.may_have_run and 300 <= (failure.status or 0) < 500
+            if refusal_count == _MAX_LOST_ATTEMPT_COUNT:
+                break
             if failure.may_have_run or failure.status == 503:
                 continue
             if not (may_have_committed and failure.status in (None, 408, 429)):
@@ -205,14 +209,15 @@ class Stream:
         try:
             fields = json.loads(response.body or b"")
             results: list[JsonObject] = fields["results"]
-            state = results.pop()
-        except (ValueError, LookupError, TypeError) as error:
+            state, baton = results.pop(), fields["baton"]
+            has_failed = state["type"] == "error"
+        except (ValueError, LookupError, TypeError, AttributeError) as error:
             raise OutcomeUnknownError(f"the response is not valid Hrana: {error!r}") from error
-        self._accept_baton(fields["baton"])
-        if state["type"] == "error":
+        self._accept_baton(baton)
+        if has_failed:
             if results and results[0]["type"] == "ok":
                 raise OutcomeUnknownError(state["error"]["message"], "OUTCOME_UNKNOWN")
-            raise self._convert_stream_error(state["error"], fields["baton"])
+            raise self._convert_stream_error(state["error"], baton)
         self.has_transaction = not state["response"]["is_autocommit"]
         return results
 
@@ -232,7 +237,8 @@ class Stream:
                 body.close()
                 raise self._convert_stream_error(entry["error"], baton)
         self.has_transaction |= has_begin
-        result = Result(body=body)
+        body.disconnects_at_close = not self.has_transaction
+        result = Result(body=body, transcript=body.transcript)
         result.add_entries(itertools.islice(entries, 3 if has_begin else 1, None))
         return result
 

@@ -40,6 +40,8 @@ def _convert_placeholders(sql: str, parameters: Parameters) -> str:
 
 
 class FormatStyleCursor(flotilla_db.Cursor):
+    __slots__ = ()
+
     def execute(self, sql: str, parameters: Parameters | None = None) -> Self:
         if parameters is None:
             return super().execute(sql)
@@ -58,6 +60,12 @@ class DatabaseWrapper(sqlite_backend.DatabaseWrapper):
     creation_class = DatabaseCreation  # type: ignore[assignment]
     features_class = DatabaseFeatures
     ops_class = DatabaseOperations
+
+    # The comment gives a pattern the meaning that it has in Python's `re`.
+    operators = sqlite_backend.DatabaseWrapper.operators | {
+        "regex": "REGEXP '(?#python)' || %s",
+        "iregex": "REGEXP '(?#python)(?i)' || %s",
+    }
 
     transaction_mode: str | None
 

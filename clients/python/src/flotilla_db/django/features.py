@@ -6,7 +6,8 @@ from django.db.backends.sqlite3 import features as sqlite_features
 class DatabaseFeatures(sqlite_features.DatabaseFeatures):
     can_return_columns_from_insert = True
     can_return_rows_from_bulk_insert = True
-    max_query_params = 32_766
+    # The server takes 32,766, but Django sends more parameters than it counts.
+    max_query_params = 999
     supports_aggregate_order_by_clause = True
     supports_json_field = True
     supports_uuid7_function = True

@@ -1,0 +1,3 @@
+# A write after another's commit
+
+The driver repeats a transaction's reads under the write lock, and continues if their results are equal.
