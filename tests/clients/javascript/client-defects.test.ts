@@ -42,7 +42,10 @@ test("expected failure: SAVEPOINT begins a transaction", async () => {
 test("expected failure: run() binds named arguments", async () => {
   const database = await openNativeDatabase();
   assert.throws(() => {
-    assert.equal(database.prepare("INSERT INTO items VALUES (:value)").run({ value: 1 }).changes, 1);
+    assert.equal(
+      database.prepare("INSERT INTO items VALUES (:value)").run({ value: 1 }).changes,
+      1,
+    );
   }, /ARGS_INVALID/);
 });
 
