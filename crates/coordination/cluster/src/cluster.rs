@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -95,6 +96,7 @@ impl Cluster {
             heartbeat_times: Default::default(),
             recovery_end: Default::default(),
             speed_result: Default::default(),
+            has_joined: Default::default(),
             min_shedding_load: services.min_shedding_load,
         });
         runtime.spawn(Pool::Background, health_monitor.clone().sweep_probes());
@@ -144,6 +146,7 @@ impl Cluster {
         self.fetch_orphan_epochs().await;
         self.health_monitor.drain_if_slow().await;
         self.runtime.spawn(Pool::Log, self.health_monitor.clone().watch_delay());
+        self.health_monitor.has_joined.store(true, Ordering::Relaxed);
         self.announcer.advance_phase(Phase::Accepting);
         self.health_monitor.update_suspension();
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
@@ -157,13 +160,30 @@ impl Cluster {
         join(self.announcer.contact_unreachable_peers(), listings).await;
     }
 
-    /// Returns whether this node and a majority of the members reach each other.
+    /// Returns whether this node has a log quorum, and a majority of the members that have one reach each other.
     async fn contact_members(&self) -> bool {
         self.list_members().await;
         let peers = self.get_peers();
         let exchanges = peers.iter().map(|peer| self.announcer.exchange_announcements(peer));
         join_all(exchanges).await;
-        let votes = self.watcher.poll_members(&self.own).await;
+        if !self.health_monitor.has_log_quorum().await {
+            tracing::warn!(
+                "this node cannot write to a quorum of its log stores, and takes no shards"
+            );
+            return false;
+        }
+        let mut votes = self.watcher.poll_members(&self.own, self.get_peers()).await;
+        if !votes.is_majority(votes.reachable_count) && self.health_monitor.log.has_log_buckets() {
+            let reads = self.get_peers().into_iter().map(|peer| async {
+                self.health_monitor
+                    .read_missing_quorum(peer.incarnation)
+                    .await
+                    .is_none()
+                    .then_some(peer)
+            });
+            let voters = join_all(reads).await.into_iter().flatten().collect();
+            votes = self.watcher.poll_members(&self.own, voters).await;
+        }
         let has_majority = votes.is_majority(votes.reachable_count);
         if !has_majority {
             tracing::warn!(?votes, "this node cannot reach most of its peers, and takes no shards");

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use flotilla_runtime::{Pool, Runtime};
@@ -46,6 +47,7 @@ pub(crate) struct HealthMonitor {
     pub log: Arc<flotilla_log::Log>,
     pub sweep_signal: tokio::sync::Notify,
     pub min_shedding_load: u32,
+    pub has_joined: AtomicBool,
     pub checks: Mutex<BTreeMap<Step, Check>>,
     /// When the heartbeat that is being written has started, and how long the previous one took with its repeats.
     pub heartbeat_times: Mutex<(Option<Duration>, Duration)>,
@@ -70,6 +72,25 @@ impl HealthMonitor {
         while self.has_check(|check| !check.tally.is_failing()) {
             self.runtime.sleep(self.store.get_typical_latency().min(MIN_ROUND_DURATION)).await;
         }
+    }
+
+    /// Without commits, nothing else would show that this node is cut off from its log buckets too.
+    pub fn start_quorum_check(self: &Arc<Self>) {
+        if self.log.has_log_buckets() {
+            self.start_check(COMMIT, MIN_PROBE_BYTES);
+        }
+    }
+
+    /// Returns whether this node writes to a quorum of its log buckets within `MAX_TIMEOUT`, or has none.
+    pub async fn has_log_quorum(self: &Arc<Self>) -> bool {
+        self.start_quorum_check();
+        while self.log.has_log_buckets() && self.checks.lock().contains_key(&COMMIT) {
+            if self.get_stall_time(COMMIT) >= MAX_TIMEOUT {
+                return false;
+            }
+            self.runtime.sleep(self.log.get_upload_latencies().p90.min(MIN_ROUND_DURATION)).await;
+        }
+        true
     }
 
     /// Returns whether requests wait for a step that only this node fails, so that a takeover would serve them.

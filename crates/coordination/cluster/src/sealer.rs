@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use flotilla_format::keys::format_node_key;
 use flotilla_format::{IncarnationId, NodeRecord, NodeStatus};
-use flotilla_log::{FreezeOutcome, freeze_log, seal_log};
+use flotilla_log::{FreezeOutcome, freeze_log, freeze_record, probe_log_quorum, seal_log};
 use flotilla_runtime::CancellationToken;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, Store, Versioned};
@@ -20,6 +20,15 @@ use crate::{Directory, Member};
 
 /// For each seal that it has in progress, a node lets other watchers go first.
 const BUSY_SEALER_DELAY: Duration = Duration::from_millis(60);
+
+enum Candidacy {
+    /// This node seals the log of the frozen record.
+    Elected(Versioned<NodeRecord>),
+    /// Another node has sealed it.
+    Obsolete,
+    /// The record stays live.
+    Withdrawn,
+}
 
 pub(crate) struct Sealer {
     runtime: Runtime,
@@ -50,7 +59,11 @@ impl Sealer {
     pub async fn take_over(self: &Arc<Self>, member: &Member) {
         let (sealer, target, sealed) = (self.clone(), member.incarnation, member.sealed.clone());
         let takeover = async move {
-            if let Err(error) = sealer.seal_member(target, &sealed).await {
+            let result = sealer.seal_member(target, &sealed).await;
+            if let Ok(false) = result {
+                return;
+            }
+            if let Err(error) = result {
                 tracing::error!(%target, %error, "cannot seal a failed member");
                 let (ObjectError::Missing(key) | ObjectError::Unreadable(key, _)) = error;
                 if key != format_node_key(target) {
@@ -71,7 +84,7 @@ impl Sealer {
             drop(self.completion_lock.lock().await);
             return Ok(());
         };
-        self.seal_member(target, &CancellationToken::new()).await
+        self.seal_member(target, &CancellationToken::new()).await.map(drop)
     }
 
     pub fn seal_own_log(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
@@ -97,16 +110,21 @@ impl Sealer {
         }
     }
 
-    /// Stops once `sealed` is cancelled, since further reads would only delay the claims.
+    /// Returns false if this node must not freeze `target`. Stops once `sealed` is cancelled, since further reads would
+    /// only delay the claims.
     async fn seal_member(
         &self,
         target: IncarnationId,
         sealed: &CancellationToken,
-    ) -> Result<(), ObjectError> {
+    ) -> Result<bool, ObjectError> {
         let (store, own) = (&self.sealing_store, self.directory.own.incarnation);
         let start_time = self.runtime.get_monotonic_time();
-        let record = sealed.run_until_cancelled(self.become_sealer(target)).await;
-        let Some(record) = record.transpose()?.flatten() else { return Ok(()) };
+        let record =
+            match sealed.run_until_cancelled(self.become_sealer(target)).await.transpose()? {
+                Some(Candidacy::Elected(record)) => record,
+                Some(Candidacy::Withdrawn) => return Ok(false),
+                Some(Candidacy::Obsolete) | None => return Ok(true),
+            };
         let _seal_marker = self.seal_marker.clone();
         if self.directory.record_failure(target) {
             let announcer = self.announcer.clone();
@@ -120,14 +138,32 @@ impl Sealer {
         metrics::counter!("flotilla_takeovers_total").increment(1);
         metrics::gauge!("flotilla_last_takeover_phase_seconds", "phase" => "seal").set(seal_time);
         tracing::info!(%target, ?seal_time, "sealed a failed member");
-        Ok(())
+        Ok(true)
     }
 
-    /// Returns the frozen node record, or `None` if another node has sealed the log.
-    async fn become_sealer(
+    /// A node that is cut off from the log buckets of `target` could stop it, but not replace it.
+    async fn may_freeze(
         &self,
         target: IncarnationId,
-    ) -> Result<Option<Versioned<NodeRecord>>, ObjectError> {
+        record: &NodeRecord,
+    ) -> Result<bool, ObjectError> {
+        if record.status != NodeStatus::Live || record.log_buckets.is_empty() {
+            return Ok(true);
+        }
+        let start_time = self.runtime.get_monotonic_time();
+        if !probe_log_quorum(&self.sealing_store, record, MAX_TIMEOUT).await? {
+            tracing::warn!(%target, "this node cannot reach the log stores of a failed member");
+            return Ok(false);
+        }
+        // A cut that has delayed the probe has ended now, and may have been the member's only failure.
+        let is_late = self.runtime.get_elapsed_time(start_time) >= CHECK_TIME;
+        let Some(member) = self.directory.get_member(target).filter(|_| is_late) else {
+            return Ok(true);
+        };
+        Ok(self.messenger.ping(&member, CHECK_TIME).await != PingResult::Healthy)
+    }
+
+    async fn become_sealer(&self, target: IncarnationId) -> Result<Candidacy, ObjectError> {
         let (store, own) = (&self.sealing_store, self.directory.own.incarnation);
         let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1;
         if self.directory.is_suspended() {
@@ -141,7 +177,11 @@ impl Sealer {
         // A freeze counts as a seal in progress, unless another sealer has announced its own.
         let is_frozen = self.directory.get_view().get_failed_members().contains(&target);
         let seal_marker = (!is_frozen).then(|| self.seal_marker.clone());
-        let record = match freeze_log(store, own, target).await? {
+        let record = store.read_value(&format_node_key(target)).await?;
+        if !self.may_freeze(target, &record.value).await? {
+            return Ok(Candidacy::Withdrawn);
+        }
+        let record = match freeze_record(store, own, target, record).await? {
             FreezeOutcome::Frozen(record) => record,
             FreezeOutcome::AlreadyFrozen(record) => {
                 drop(seal_marker);
@@ -160,11 +200,11 @@ impl Sealer {
                     self.runtime.run_with_timeout(MAX_TIMEOUT, sealer_failure).await;
                 };
                 if let Either::Left(_) = select(pin!(wait_for_sealer), pin!(sealer_timeout)).await {
-                    return Ok(None);
+                    return Ok(Candidacy::Obsolete);
                 }
                 record
             }
         };
-        Ok(Some(record))
+        Ok(Candidacy::Elected(record))
     }
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{MIN_PROBE_BYTES, Method};
-use futures::future::{join, select};
+use futures::FutureExt;
+use futures::future::{join, pending, select};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 
@@ -16,8 +17,8 @@ use crate::control::{
     CHECK_TIME, HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_ROUND_DURATION, MIN_TIMEOUT, PING_INTERVAL,
     PingResult, ROUND_COUNT, Tally, Votes,
 };
-use crate::health::HealthMonitor;
-use crate::probe::Objects;
+use crate::health::{COMMIT, HealthMonitor};
+use crate::probe::{Objects, Step};
 use crate::protocol::ControlRequest;
 use crate::sealer::Sealer;
 use crate::view::{Phase, WATCHED_MEMBER_COUNT};
@@ -100,9 +101,12 @@ impl Watcher {
 
     async fn run_check(self: Arc<Self>, member: Arc<Member>) {
         let (address, votes) = (&member.address, Mutex::default());
+        self.health.start_quorum_check();
         let by_pings = pin!(self.confirm_by_pings(&member, &votes));
         let by_heartbeat = pin!(self.confirm_by_heartbeat(&member, &votes));
-        let result = member.sealed.run_until_cancelled(select(by_pings, by_heartbeat)).await;
+        let by_quorum = pin!(self.confirm_by_missing_quorum(&member, &votes));
+        let by_store = select(by_heartbeat, by_quorum).map(|either| either.factor_first().0);
+        let result = member.sealed.run_until_cancelled(select(by_pings, by_store)).await;
         if let Some(confirmation) = result.and_then(|either| either.factor_first().0) {
             let state = member.detector.lock().get_state();
             let timeout = member.detector.lock().get_timeout();
@@ -125,7 +129,7 @@ impl Watcher {
             let is_needed = self.directory.get_view().is_needed(member);
             let is_due = member.detector.lock().is_overdue(CHECK_TIME);
             if is_due && is_needed && self.directory.own.get_phase() != Phase::Joining {
-                let votes = self.poll_members(member).await;
+                let votes = self.poll_members(member, self.directory.get_peers()).await;
                 let is_overdue = member.detector.lock().is_overdue(Duration::ZERO);
                 if is_overdue && votes.is_majority(votes.unreachable_count) {
                     return Some(format!("{votes:?}"));
@@ -140,7 +144,7 @@ impl Watcher {
     async fn confirm_by_heartbeat(&self, member: &Member, votes: &Mutex<Votes>) -> Option<String> {
         let (directory, target) = (&self.directory, member.incarnation);
         let get_state = || member.detector.lock().get_state();
-        let is_suspect = || votes.lock().reachable_count == 0 && !get_state().is_reply();
+        let is_suspect = || is_unreachable_for_all(member, votes);
         // The only other member has the tie-breaker, and would fence this node at once if it were running.
         let get_test = || match (get_state(), votes.lock().voter_count) {
             (PingResult::Refused, 2) => (Duration::ZERO, Objects::Nodes),
@@ -158,12 +162,10 @@ impl Watcher {
                 self.runtime.sleep(MIN_ROUND_DURATION).await;
                 round_count += 1;
             }
-            let (mut tally, step) = (Tally::default(), (Method::Put, get_test().1));
+            let step = (Method::Put, get_test().1);
             let mut is_still = directory.read_heartbeat(target).await == heartbeat;
-            while is_still && !tally.is_conclusive() {
-                let probe = self.health.run_probe(step, MIN_PROBE_BYTES, MAX_TIMEOUT);
-                let (latency, ()) = join(probe, self.runtime.sleep(MIN_ROUND_DURATION)).await;
-                tally.record_probe(latency.is_some(), self.runtime.get_monotonic_time());
+            if is_still {
+                self.collect_successes(step).await;
             }
             let own_status = directory.read_member(directory.own.incarnation);
             is_still &= join(directory.read_heartbeat(target), own_status).await
@@ -174,11 +176,52 @@ impl Watcher {
         }
     }
 
-    /// Asks the members to ping `target`, which is a suspect or this node, until a majority agrees.
-    pub async fn poll_members(&self, target: &Member) -> Votes {
+    /// Without a majority, a member has also failed if it reports no log quorum before and after this node's probes succeed.
+    async fn confirm_by_missing_quorum(
+        &self,
+        member: &Member,
+        votes: &Mutex<Votes>,
+    ) -> Option<String> {
+        if !self.health.log.has_log_buckets() {
+            return pending().await;
+        }
+        let read_report = || self.health.read_missing_quorum(member.incarnation);
+        loop {
+            self.runtime.sleep(2 * PING_INTERVAL).await;
+            if !is_unreachable_for_all(member, votes) {
+                continue;
+            }
+            let Some((_, report)) = read_report().await else { continue };
+            // Nobody waits for it, and its next incarnation would have the same fault.
+            if !report.has_joined {
+                self.runtime.sleep(MAX_TIMEOUT).await;
+                continue;
+            }
+            self.collect_successes(COMMIT).await;
+            let Some((earlier_heartbeat, _)) = read_report().await else { continue };
+            while let Some((heartbeat, _)) = read_report().await {
+                if heartbeat != earlier_heartbeat && is_unreachable_for_all(member, votes) {
+                    return Some("it has no log quorum".to_owned());
+                }
+                self.runtime.sleep(PING_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Probes `step` once in each round, until its successes are conclusive.
+    async fn collect_successes(&self, step: Step) {
+        let mut tally = Tally::default();
+        while !tally.is_conclusive() {
+            let probe = self.health.run_probe(step, MIN_PROBE_BYTES, MAX_TIMEOUT);
+            let (latency, ()) = join(probe, self.runtime.sleep(MIN_ROUND_DURATION)).await;
+            tally.record_probe(latency.is_some(), self.runtime.get_monotonic_time());
+        }
+    }
+
+    /// Asks `witnesses` to ping `target`, which is a suspect or this node, until a majority agrees.
+    pub async fn poll_members(&self, target: &Member, mut witnesses: Vec<Arc<Member>>) -> Votes {
         let own = &self.directory.own;
-        let (is_own, mut witnesses) =
-            (target.incarnation == own.incarnation, self.directory.get_peers());
+        let is_own = target.incarnation == own.incarnation;
         witnesses.retain(|member| member.incarnation != target.incarnation);
         witnesses.retain(|member| is_own || self.directory.get_view().is_voter(member));
         witnesses.truncate(MAX_SAMPLE_SIZE);
@@ -221,4 +264,8 @@ impl Watcher {
         let Some(member) = self.directory.add_member(target, address) else { return false };
         self.health.messenger.ping(&member, CHECK_TIME).await.is_reply()
     }
+}
+
+fn is_unreachable_for_all(member: &Member, votes: &Mutex<Votes>) -> bool {
+    votes.lock().reachable_count == 0 && !member.detector.lock().get_state().is_reply()
 }

@@ -99,6 +99,14 @@ pub(crate) fn decode_optional_field<F: Default + DeserializeOwned>(
     Ok(content.map(decode_extensible).transpose()?.unwrap_or_default())
 }
 
+/// Returns `envelope` with a further tagged field.
+pub fn append_field(envelope: &[u8], tag: u32, field: &impl Serialize) -> Bytes {
+    let content = &envelope[..envelope.len() - CHECKSUM_LENGTH];
+    let mut bytes = serialize_after(content, &(tag, serialize_after(&[], field)));
+    bytes.extend_from_slice(&hash_bytes(&bytes).to_le_bytes());
+    bytes.into()
+}
+
 /// Decodes an envelope, and its optional field `tag` if it has that.
 pub fn decode_with_field<T: StoredFormat, F: DeserializeOwned>(
     bytes: &[u8],

@@ -28,7 +28,7 @@ pub use catalog::{Catalog, CatalogBlock, CatalogBlockRef};
 pub use counters::{Epoch, Lsn, Sequence, Slot};
 pub use diff::PageDiff;
 pub use envelope::{
-    FORMAT_VERSION, FormatError, StoredFormat, decode_extensible, decode_with_field,
+    FORMAT_VERSION, FormatError, StoredFormat, append_field, decode_extensible, decode_with_field,
     encode_with_field, get_format_version,
 };
 pub use hash::hash_bytes;

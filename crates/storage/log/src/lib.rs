@@ -36,9 +36,10 @@ pub use history::{
 };
 pub use incarnations::{list_incarnations, list_unsealed_logs, seal_all_logs};
 pub use log::{Log, LogConfig};
+pub use probe::probe_log_quorum;
 pub use reader::{LogReader, LogReaders};
 pub use salvage::{SalvagedLog, salvage_log};
 pub use sealed::{delete_log_objects, read_log_tail, read_slots};
-pub use sealing::{FreezeOutcome, freeze_log, seal_log};
+pub use sealing::{FreezeOutcome, freeze_log, freeze_record, seal_log};
 pub use segments::RetentionGuard;
 pub use slots::read_batch_part;

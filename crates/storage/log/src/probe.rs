@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use flotilla_format::BlobRef;
+use bytes::Bytes;
 use flotilla_format::keys::{LOG_PREFIX, format_blob_keys};
+use flotilla_format::{BlobRef, NodeRecord};
 use flotilla_runtime::Pool;
-use flotilla_store::{Latencies, Method, Progress, PutCondition, Store};
+use flotilla_store::{Latencies, Method, ObjectError, Progress, PutCondition, Store};
 
 use crate::Log;
 use crate::majority::MajoritySet;
-use crate::quorum::Member;
+use crate::quorum::{BucketSet, Member};
 
 impl MajoritySet {
     async fn try_probe(
@@ -27,7 +28,27 @@ impl MajoritySet {
     }
 }
 
+/// Returns whether enough of the log buckets in `record` for a seal store an object within `timeout`.
+pub async fn probe_log_quorum(
+    store: &Store,
+    record: &NodeRecord,
+    timeout: Duration,
+) -> Result<bool, ObjectError> {
+    let buckets = BucketSet::open(store, &record.log_buckets).await;
+    buckets.check_quorum_exists()?;
+    let key = &store.generate_probe_key(LOG_PREFIX);
+    let put = |store: Store| async move { store.put(key, Bytes::new()).await };
+    let responses = buckets.collect_responses(false, put);
+    let is_reached = store.get_runtime().run_with_timeout(timeout, responses).await.is_some();
+    buckets.enqueue_deletion(vec![key.clone()]);
+    Ok(is_reached)
+}
+
 impl Log {
+    pub fn has_log_buckets(&self) -> bool {
+        !self.buckets.is_main_bucket()
+    }
+
     /// Makes one attempt to write, and for `Method::Get` also to read, an object like a batch.
     pub async fn probe_slots(&self, method: Method, size: u64) -> bool {
         let key = self.log_store.generate_probe_key(LOG_PREFIX);

@@ -33,8 +33,17 @@ pub async fn freeze_log(
     writer: IncarnationId,
     target: IncarnationId,
 ) -> Result<FreezeOutcome, ObjectError> {
+    freeze_record(store, writer, target, store.read_value(&format_node_key(target)).await?).await
+}
+
+/// Like `freeze_log`, for a caller that has read the `record` of `target`.
+pub async fn freeze_record(
+    store: &Store,
+    writer: IncarnationId,
+    target: IncarnationId,
+    mut record: Versioned<NodeRecord>,
+) -> Result<FreezeOutcome, ObjectError> {
     let key = format_node_key(target);
-    let mut record = store.read_value::<NodeRecord>(&key).await?;
     while record.value.status == NodeStatus::Live {
         if is_mutated(Mutation::SkipFreeze) {
             return Ok(FreezeOutcome::Frozen(record));

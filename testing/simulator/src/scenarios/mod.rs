@@ -35,6 +35,7 @@ mod transactions;
 mod usage;
 mod write_budget;
 mod zone_outages;
+mod zone_partitions;
 mod zone_rules;
 
 use std::time::Duration;
@@ -143,6 +144,10 @@ pub enum Scenario {
     ZoneLossAfterReturn,
     /// A node that starts slowly, with outdated log stores, must not undo a later change.
     SlowStartWithOutdatedBuckets,
+    /// The side of a partition that has a log quorum serves all databases within 5 s.
+    ZonePartition,
+    /// A partition in which no side has a log quorum fences no node.
+    PartitionWithSharedOutage,
     /// A node on a copy of the main bucket must not write to the log buckets of the running original.
     CopyBesideRunningOriginal,
     /// The same while the original is stopped.
@@ -676,6 +681,10 @@ impl Scenario {
             }
             Self::BucketAddedAgainByEarlierRelease => {
                 abandoned_buckets::run_bucket_added_again_by_earlier_release().await
+            }
+            Self::ZonePartition => zone_partitions::run_zone_partition().await,
+            Self::PartitionWithSharedOutage => {
+                zone_partitions::run_partition_with_shared_outage().await
             }
             Self::SlowStartWithOutdatedBuckets => {
                 zone_outages::run_slow_start_with_outdated_buckets().await

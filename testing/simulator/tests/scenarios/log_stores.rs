@@ -46,3 +46,13 @@ fn abandoned_bucket_never_returns() {
 fn commits_wait_for_a_bucket_that_an_earlier_release_has_added_again() {
     assert_seeds_pass(Scenario::BucketAddedAgainByEarlierRelease, 6);
 }
+
+#[test]
+fn side_with_a_log_quorum_serves_within_5_s_of_a_partition() {
+    assert_seeds_pass(Scenario::ZonePartition, 40);
+}
+
+#[test]
+fn partition_without_any_log_quorum_fences_no_node() {
+    assert_seeds_pass(Scenario::PartitionWithSharedOutage, 10);
+}

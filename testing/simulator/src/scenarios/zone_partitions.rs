@@ -1,0 +1,92 @@
+//! Partitions between zones, in which both sides keep the main bucket.
+
+use std::time::Duration;
+
+use flotilla_format::keys::NODE_PREFIX;
+
+use super::script::{measure_duration, require_duration, run_script, wait_for_condition};
+use crate::client::Target;
+use crate::cluster::ClusterConfig;
+use crate::environment::{Effect, Phase, ZONE_COUNT};
+use crate::executor::{random, sleep};
+use crate::failure::{Failure, require};
+
+const TAKEOVER_LIMIT: Duration = Duration::from_secs(5);
+
+/// One zone is cut off. It may have a minority, half or a majority of the nodes, and the lowest address. The side with
+/// a log quorum must serve all databases, also after a restart of its nodes.
+pub async fn run_zone_partition() -> Result<(), Failure> {
+    let indexes: &[usize] = random::choose_item(&[
+        &[0, 1][..],
+        &[0, 1, 2],
+        &[0, 1, 2, 3],
+        &[0, 1, 3, 6],
+        &[0, 1, 2, 3, 4, 5],
+    ]);
+    let mut config = ClusterConfig::new(indexes[indexes.len() - 1] + 1, 12, 12).with_zones();
+    let (zone, has_one_bucket) = (random::choose_item(&[0, 0, 1]), random::generate_bool(0.2));
+    if has_one_bucket {
+        config.log_bucket_numbers = Some(vec![zone]);
+    }
+    run_script(config, async |cluster| {
+        for machine in cluster.machines.iter().filter(|machine| !indexes.contains(&machine.index)) {
+            machine.shut_down().await;
+        }
+        if random::generate_bool(0.5) {
+            cluster.store.profile.lock().main_bucket_delay =
+                Duration::from_millis(35)..Duration::from_millis(50);
+        }
+        sleep(random::generate_duration(Duration::from_secs(3)..Duration::from_secs(4))).await;
+        let is_inside = move |machine: usize| machine % ZONE_COUNT == zone;
+        let (survivors, others): (Vec<_>, Vec<_>) = (cluster.get_running_machines().into_iter())
+            .partition(|machine| is_inside(machine.index) == has_one_bucket);
+        let list_incarnations = || Vec::from_iter(survivors.iter().map(|m| m.get_incarnation()));
+        let (incarnations, target) = (list_incarnations(), Target::Only(survivors[0].index));
+
+        let effect = random::choose_item(&[Effect::Hold, Effect::Fail]);
+        let mut cuts = cluster.cut_links(effect, move |a, b| is_inside(a) != is_inside(b));
+        cuts.push(cluster.intercept_store(Phase::Request, effect, move |request| {
+            request.get_bucket_zone().is_some_and(|z| (z == zone) != is_inside(request.machine))
+        }));
+        let (result, duration) = measure_duration(cluster.write_all_databases(target)).await;
+        result.and(require_duration("a write after the cut", duration, TAKEOVER_LIMIT))?;
+        sleep(TAKEOVER_LIMIT).await;
+        let record_count = cluster.store.list_objects(NODE_PREFIX).len();
+        sleep(4 * TAKEOVER_LIMIT).await;
+        require(list_incarnations() == incarnations, || "a survivor was fenced".to_owned())?;
+        require(cluster.store.list_objects(NODE_PREFIX).len() <= record_count, || {
+            "nodes are still being replaced".to_owned()
+        })?;
+        require(!others.iter().any(|m| m.is_ready()), || {
+            "a node without a quorum is ready".to_owned()
+        })?;
+
+        for machine in &survivors {
+            machine.kill();
+            machine.start();
+        }
+        wait_for_condition("a restart in the partition", || survivors[0].is_ready()).await?;
+        cluster.write_all_databases(target).await?;
+        drop(cuts);
+        wait_for_condition("the return of the zone", || others.iter().all(|m| m.is_ready())).await
+    })
+    .await
+}
+
+/// The zones lose each other and all log buckets, and then get the buckets back. Only the tie-breaker decides then.
+pub async fn run_partition_with_shared_outage() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 4, 4).with_zones(), async |cluster| {
+        let incarnations = cluster.list_incarnations();
+        let outage = cluster.intercept_store(Phase::Request, Effect::Hold, |r| r.bucket.is_some());
+        let cuts = cluster.cut_from_peers(1);
+        sleep(random::generate_duration(TAKEOVER_LIMIT..2 * TAKEOVER_LIMIT)).await;
+        require(cluster.list_incarnations() == incarnations, || "a node was fenced".to_owned())?;
+        drop(outage);
+        cluster.write_all_databases(Target::Only(0)).await?;
+        drop(cuts);
+        require(cluster.machines[0].get_incarnation() == incarnations[0], || {
+            "the node with the lowest address was fenced".to_owned()
+        })
+    })
+    .await
+}
