@@ -312,3 +312,36 @@ async fn interruption_discards_typed_lines_and_denies_no_commit() {
     assert!(output.contains("No transaction was open."), "{output}");
     assert_eq!(client.query_integer("app", "SELECT sum(a) FROM t").await.unwrap(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_that_is_pasted_without_brackets_does_not_commit_in_part() {
+    let start = "BEGIN;\rSAVEPOINT a;\rSAVEPOINT a;\rDELETE FROM t WHERE a = 1;\rSELECT missing;";
+    for end in [
+        "COMMIT;",
+        "RELEASE a;\rRELEASE a;\rCOMMIT;",
+        "COMMIT;\rEND;",
+        "COMMIT;\rBEGIN;\rCOMMIT;",
+        "COMMIT; COMMIT;",
+    ] {
+        assert_eq!(type_inputs(&[start, end]).await, [["1"], ["2"]], "{end:?}");
+    }
+    assert_eq!(type_inputs(&[start, "COMMIT;", "commit;"]).await, [["2"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_whose_begin_is_part_of_another_statement_does_not_autocommit() {
+    let rest = "DELETE FROM t WHERE a = 1;\rSELECT missing;\rCOMMIT;";
+    for start in [
+        "SELECT * FROM t\rBEGIN IMMEDIATE;",
+        // This is valid, with `BEGIN` as an alias.
+        "SELECT * FROM t\rBEGIN;",
+        "SELECT 1\rSAVEPOINT a;",
+        "BEGIN MISSPELLED;\rROLLBACK\rBEGIN DEFERRED;",
+        "START TRANSACTION;",
+        "\u{a0}BEGIN;",
+    ] {
+        assert_eq!(type_inputs(&[&format!("{start}\r{rest}")]).await, [["1"], ["2"]], "{start:?}");
+    }
+    let trigger = "CREATE TRIGGER d AFTER DELETE ON missing\rBEGIN\rSELECT 1;\rEND;";
+    assert_eq!(type_inputs(&[trigger, "DELETE FROM t WHERE a = 1;"]).await, [["2"]]);
+}

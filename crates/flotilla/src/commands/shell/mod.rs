@@ -1,5 +1,6 @@
 //! The `shell` command.
 
+mod paste;
 mod render;
 mod session;
 mod stream_state;
@@ -8,7 +9,7 @@ use std::io::{self, BufRead, IsTerminal};
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::DatabaseName;
-use flotilla_sqlite::lexer::{Lexer, scan_element};
+use flotilla_sqlite::lexer::scan_element;
 use flotilla_transfer::{Splitter, Statement};
 use rustix::termios::{QueueSelector, tcflush};
 use rustyline::error::ReadlineError;
@@ -18,6 +19,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use super::api::{ApiArguments, ApiClient};
 use super::exit::Failure;
 use super::output::print_line;
+use paste::{CommitGuard, ends_with_begin_line};
 use session::Session;
 
 const DUMP_FIRST_STATEMENT: &str = "PRAGMA foreign_keys=OFF;";
@@ -61,8 +63,7 @@ struct Shell {
     /// Whether the input has had the first statement of a dump.
     is_dump: bool,
     has_quit: bool,
-    /// Whether a statement of the current interactive entry has failed in the open transaction.
-    has_failure_in_transaction: bool,
+    commit_guard: CommitGuard,
     /// Each Ctrl-C since the start of the current interactive entry.
     interruptions: Option<Signal>,
 }
@@ -75,7 +76,7 @@ pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Res
         is_interactive: sql.is_none() && io::stdin().is_terminal(),
         is_dump: false,
         has_quit: false,
-        has_failure_in_transaction: false,
+        commit_guard: CommitGuard::default(),
         interruptions: None,
     };
     let result = match sql {
@@ -212,7 +213,7 @@ impl Shell {
 
     /// Runs what was typed or pasted. The error of a statement or a command does not end it.
     async fn run_entry(&mut self, text: &str) -> Result<()> {
-        self.has_failure_in_transaction = false;
+        self.commit_guard.begin_entry();
         for line in text.split('\n') {
             self.run_line(line).await?;
             if self.has_quit {
@@ -253,8 +254,7 @@ impl Shell {
         if !self.is_interactive {
             return result.with_context(|| format!("line {line_number}"));
         }
-        self.has_failure_in_transaction |= result.is_err();
-        self.has_failure_in_transaction &= self.session.is_in_transaction();
+        self.commit_guard.record_result(result.is_err(), self.session.is_in_transaction());
         if let Err(error) = result {
             eprintln!("error: {error:#}");
         }
@@ -262,11 +262,13 @@ impl Shell {
     }
 
     async fn run_statement(&mut self, sql: &str) -> Result<()> {
-        ensure!(
-            !(self.has_failure_in_transaction
-                && Lexer::new(sql).accept(&["COMMIT", "END", "RELEASE"])),
-            "the statement was not run, since it may commit, and was entered together with one that failed; enter it again, or ROLLBACK"
-        );
+        self.commit_guard.check_statement(sql)?;
+        if self.is_interactive && ends_with_begin_line(sql) {
+            self.session.require_rollback();
+            bail!(
+                "the statement was not run, since it lacks a semicolon before BEGIN; enter ROLLBACK to continue"
+            );
+        }
         let result = self.session.execute_statement(sql, None).await?;
         if result.cols.is_empty() {
             if self.is_interactive && result.affected_row_count > 0 {

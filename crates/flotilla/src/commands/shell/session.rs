@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use super::paste::may_contain_begin;
 use super::stream_state::StreamState;
 use crate::commands::api::{ApiClient, ApiError};
 use crate::commands::exit::Failure;
@@ -62,17 +63,14 @@ pub struct Session {
     needs_pragmas: bool,
 }
 
-fn begins_transaction(sql: &str) -> bool {
-    Lexer::new(sql).accept(&["BEGIN", "SAVEPOINT"])
-}
-
 fn is_commit(sql: &str) -> bool {
-    Lexer::new(sql).accept(&["COMMIT", "END"])
+    let mut lexer = Lexer::new(sql);
+    lexer.accept(&["COMMIT", "END"]) && !lexer.any(|token| token.is_any(&["BEGIN", "SAVEPOINT"]))
 }
 
 fn is_rollback(sql: &str) -> bool {
     let mut lexer = Lexer::new(sql);
-    lexer.accept(&["ROLLBACK"]) && !lexer.any(|token| token.is("TO"))
+    lexer.accept(&["ROLLBACK"]) && !lexer.any(|token| token.is_any(&["TO", "BEGIN", "SAVEPOINT"]))
 }
 
 impl Session {
@@ -120,9 +118,8 @@ impl Session {
             }
         }
         // It is set first, since Ctrl-C drops this future.
-        let ends_transaction = is_rollback(sql) || is_commit(sql);
-        self.needs_rollback =
-            self.is_in_transaction && !ends_transaction || begins_transaction(sql);
+        self.needs_rollback = !(is_rollback(sql) || is_commit(sql))
+            && (self.is_in_transaction || may_contain_begin(sql));
         let result = self.send_with_pragmas(sql, argument).await;
         self.needs_rollback &= result.is_err() && !self.is_in_transaction;
         result
