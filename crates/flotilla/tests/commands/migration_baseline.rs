@@ -45,7 +45,7 @@ async fn history_of_another_tool_needs_a_baseline() {
     let client = harness.cluster.get_client(0);
     for (name, history_sql, expected) in [
         ("wrangler", &*build_wrangler_history(&[0, 1]), "--baseline 0002_cents.sql"),
-        ("migrate", "CREATE TABLE schema_migrations AS SELECT 2 AS version", "--baseline 0002_cents.sql"),
+        ("migrate", "CREATE TABLE schema_migrations AS SELECT 2 AS version, 0 AS dirty", "--baseline 0002_cents.sql"),
         (
             "goose",
             "CREATE TABLE goose_db_version (id INTEGER PRIMARY KEY, version_id, is_applied);
@@ -92,6 +92,25 @@ async fn baseline_applies_only_where_it_is_true() {
     }
     let count_query = "SELECT count(*) FROM flotilla_migrations";
     assert_eq!(client.query_integer("ahead", count_query).await.unwrap(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn baseline_is_refused_if_a_complete_history_lacks_the_first_file() {
+    let harness = start_harness().await;
+    let flyway = "CREATE TABLE flyway_schema_history AS SELECT '2' AS version, 1 AS success";
+    for (name, history_sql, is_accepted) in [
+        ("wrangler", &*build_wrangler_history(&[1]), false),
+        ("dbmate", "CREATE TABLE schema_migrations AS SELECT '0002' AS version", false),
+        ("flyway", &format!("{flyway}, 'SQL' AS type"), false),
+        ("adopted", &format!("{flyway}, 'BASELINE' AS type"), true),
+        ("golang", "CREATE TABLE schema_migrations AS SELECT 2 AS version, 0 AS dirty", true),
+    ] {
+        create_database(&harness, name, history_sql).await;
+        let outcome =
+            harness.run_command(&format!("db migrate . --prefix {name} --baseline 2")).await;
+        assert_eq!(outcome.exit_code, Some((!is_accepted).into()), "{name}: {outcome:?}");
+        assert_eq!(outcome.stdout.contains("not the earlier 0001_schema.sql"), !is_accepted);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

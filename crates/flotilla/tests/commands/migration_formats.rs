@@ -415,6 +415,47 @@ async fn settings_end_with_their_file_and_all_files_stay_atomic() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn each_file_must_leave_a_state_that_could_commit() {
+    let create = "CREATE TABLE parent (id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1), (2)";
+    let rebuild = &format!("DROP TABLE parent; {create}");
+    let rename = "PRAGMA legacy_alter_table = ON; ALTER TABLE parent RENAME TO other";
+    let deferrable = "CREATE TABLE t (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO t VALUES (3)";
+    let orphan = "PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (3)";
+    let deferral = &format!(
+        "PRAGMA defer_foreign_keys = ON; DROP TABLE parent; PRAGMA defer_foreign_keys = OFF; {create}"
+    );
+    let error = Err("1.sql, at its end: FOREIGN KEY");
+    check_cases(&[
+        (&[("1.sql", "DROP TABLE parent"), ("2.sql", create)], error),
+        (&[("1.sql", rename), ("2.sql", create)], error),
+        (&[("1.sql", deferrable), ("2.sql", "INSERT INTO parent VALUES (3, 'a')")], error),
+        (&[("1.sql", orphan), ("2.sql", rebuild), ("3.sql", "$UP")], Ok(&[1, 2, 3, 2])),
+        (&[("1.sql", rebuild), ("2.sql", orphan)], Ok(&[1, 2, 3])),
+        (&[("1.sql", deferral), ("2.sql", "$UP")], Ok(&[1, 2, 2])),
+    ])
+    .await;
+    let harness = Harness::start(1).await;
+    create_database(&harness).await;
+    fs::write(harness.get_path("1.sql"), "DROP TABLE parent").unwrap();
+    let output = harness.run_command("db migrate . --dry-run").await.expect_failure(1, "failed");
+    assert!(output.contains("without a parent"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn qualified_check_and_java_migration_are_not_skipped() {
+    let check = "PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (3); \
+        SELECT * FROM main.pragma_foreign_key_check";
+    check_cases(&[
+        (&[("1.sql", check)], Err("no parent")),
+        (&[("V1__a.sql", "$UP"), ("V1_1__b.java", "")], Err("only .sql files")),
+        (&[("V1__a.sql", "$UP"), ("java/R__b.java", "")], Err("only .sql files")),
+        (&[("V1__a.sql", "$UP"), ("__init__.py", "")], Ok(&[1, 2, 2])),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn end_of_deferral_keeps_violations() {
     let (defer, stop) = ("PRAGMA defer_foreign_keys = ON", "PRAGMA defer_foreign_keys = OFF");
     let (orphan, parent) = ("INSERT INTO child VALUES (3)", "INSERT INTO parent VALUES (3, 'a')");

@@ -165,6 +165,13 @@ impl Connection {
         result
     }
 
+    /// Checks the drops of the open transaction now instead of at its commit.
+    pub fn complete_uncommitted_drops(&self) -> Result<(), Error> {
+        self.check_uncommitted_drops()?;
+        self.dropped_parents.borrow_mut().retain(DroppedParent::is_committed);
+        Ok(())
+    }
+
     /// Call it before `take_changes`, and after an error drop the connection. `account` is that of the connection.
     pub fn check_committed_drops(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {
         let parents: Vec<_> = self

@@ -44,17 +44,31 @@ const APPLIED_QUERIES: &[(&str, &str)] = &[
     ),
 ];
 
+/// Like `APPLIED_QUERIES`, for the versions that stand for all earlier ones too. Only golang-migrate has `dirty`.
+const CUMULATIVE_QUERIES: &[(&str, &str)] = &[
+    (
+        "flyway_schema_history",
+        "SELECT version FROM flyway_schema_history WHERE success AND type LIKE '%BASELINE'",
+    ),
+    ("schema_migrations", "SELECT version FROM schema_migrations WHERE NOT dirty"),
+];
+
 /// What another tool has left in a database.
 pub struct OtherHistory {
     /// Its tables, or `PRAGMA user_version`.
     pub sources: Vec<String>,
     /// The names or versions that known tools have recorded as applied.
     pub entries: Vec<String>,
+    /// Those of `entries` that stand for all earlier versions too.
+    pub cumulative_entries: Vec<String>,
 }
 
-pub fn list_applied_queries(sources: &[String]) -> Vec<&'static str> {
+/// Returns the queries for `OtherHistory::entries`, and those for its `cumulative_entries`.
+pub fn list_applied_queries(sources: &[String]) -> [Vec<&'static str>; 2] {
     let is_present = |table: &str| sources.iter().any(|source| source == table);
-    APPLIED_QUERIES.iter().filter(|(table, _)| is_present(table)).map(|(_, sql)| *sql).collect()
+    [APPLIED_QUERIES, CUMULATIVE_QUERIES].map(|queries| {
+        queries.iter().filter(|(table, _)| is_present(table)).map(|(_, sql)| *sql).collect()
+    })
 }
 
 /// Returns the tables that `migration` drops without reading them, and creates again. A file that starts a schema
@@ -113,9 +127,7 @@ impl OtherHistory {
             !migrations.iter().any(|migration| is_named_by(migration, entry))
                 && migrations.iter().any(|migration| Some(migration.version) == version)
         });
-        let (Some(&first_index), Some(&last_index), false) =
-            (listed.first(), listed.last(), is_ambiguous)
-        else {
+        let (Some(&last_index), false) = (listed.last(), is_ambiguous) else {
             ensure!(
                 baseline_count.is_some() || self.sources.is_empty(),
                 "another tool has recorded migrations in {sources}, so the files may have run already; \
@@ -123,8 +135,12 @@ impl OtherHistory {
             );
             return Ok(baseline_count.unwrap_or(0));
         };
-        // Some tools record only their last version, so the first may be absent.
-        if let Some(index) = (first_index..last_index).find(|index| !listed.contains(index)) {
+        let cumulative_version =
+            self.cumulative_entries.iter().filter_map(|entry| parse_version(entry).ok()).max();
+        let is_missing = |index: &usize| {
+            !listed.contains(index) && Some(migrations[*index].version) > cumulative_version
+        };
+        if let Some(index) = (0..last_index).find(is_missing) {
             bail!(
                 "{sources} lists {} but not the earlier {}, which no --baseline describes; apply or record it there first",
                 migrations[last_index].path,

@@ -110,12 +110,12 @@ fn classify_file(path: &str) -> Result<FileKind> {
     ensure!(!path.ends_with(".sql.conf"), "Flyway's script configuration is not supported");
     let version = parse_version(&path);
     let Some(stem) = path.strip_suffix(".sql") else {
-        let Ok(version) = version else { return Ok(FileKind::Unrelated) };
         ensure!(
-            IGNORED_SUFFIXES.iter().any(|suffix| path.ends_with(suffix)),
+            IGNORED_SUFFIXES.iter().any(|suffix| path.ends_with(suffix))
+                || version.is_err() && !has_flyway_name(&path),
             "its name has a version, but only .sql files can run; move it out of the directory"
         );
-        return Ok(FileKind::Companion(version));
+        return Ok(version.map_or(FileKind::Unrelated, FileKind::Companion));
     };
     let is_up = match stem.split_once('/') {
         Some((_, "migration" | "up")) => true,
@@ -127,6 +127,14 @@ fn classify_file(path: &str) -> Result<FileKind> {
         }
     };
     version.map(if is_up { FileKind::Up } else { FileKind::Companion })
+}
+
+/// Returns whether the file name of `path`, in lower case, is one such as `v1_1__users.java` or `r__views.java`.
+fn has_flyway_name(path: &str) -> bool {
+    let name = path.rsplit_once('/').map_or(path, |(_, name)| name);
+    name.split_once("__").is_some_and(|(prefix, _)| {
+        matches!(prefix.as_bytes(), [b'r'] | [b'b' | b'u' | b'v', b'0'..=b'9', ..])
+    })
 }
 
 fn read_migration(

@@ -119,11 +119,15 @@ impl History {
         let (other_history_json, records_json) = (values.next().flatten(), values.next().flatten());
         let baseline_count = match (&records_json, &other_history_json) {
             (None, Some(sources)) => {
-                let (sources, mut entries): (Vec<_>, _) = (serde_json::from_str(sources)?, vec![]);
-                for query in list_applied_queries(&sources) {
-                    entries.extend(query_values(client, name, &[query]).await?.concat());
+                let sources: Vec<_> = serde_json::from_str(sources)?;
+                let mut lists = [Vec::new(), Vec::new()];
+                for (list, queries) in lists.iter_mut().zip(list_applied_queries(&sources)) {
+                    for query in queries {
+                        list.extend(query_values(client, name, &[query]).await?.concat());
+                    }
                 }
-                let applied_count = (OtherHistory { sources, entries })
+                let [entries, cumulative_entries] = lists;
+                let applied_count = (OtherHistory { sources, entries, cumulative_entries })
                     .count_applied_migrations(baseline_count, migrations)
                     .map_err(|error| PermanentError(error.to_string()))?;
                 if baseline_count.is_none() {

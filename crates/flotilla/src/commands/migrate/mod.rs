@@ -33,12 +33,13 @@ use super::fleet::{FleetArguments, PermanentError, execute_batch, is_refusal};
 use super::output::print_result;
 use super::spool::Spool;
 
-/// `VERIFY` fails if a `COMMIT` would, on a deferred key. `RELEASE` first makes the node correct its count of violations.
-const DRY_RUN_ENDING: [&str; 4] = [
-    "SAVEPOINT flotilla_dry_run",
-    "RELEASE flotilla_dry_run",
+/// Fails if a `COMMIT` would, on a deferred key or a dropped parent. `RELEASE` first makes the node correct its count
+/// of violations.
+const COMMIT_CHECK: [&str; 4] = [
+    "SAVEPOINT flotilla_commit_check",
+    "RELEASE flotilla_commit_check",
     "PRAGMA foreign_keys = VERIFY",
-    "ROLLBACK",
+    "PRAGMA dropped_parent_check",
 ];
 
 #[derive(clap::Args)]
@@ -182,15 +183,19 @@ impl Migrator<'_> {
         let mut steps = vec![(None, json!({"sql": "BEGIN IMMEDIATE"}))];
         let preparation = history.build_preparation(&self.migrations);
         steps.extend(preparation.into_iter().map(|statement| (None, statement)));
-        for migration in history.list_pending(&self.migrations) {
+        let mut pending = history.list_pending(&self.migrations).peekable();
+        while let Some(migration) = pending.next() {
             let path = &migration.path;
             steps.push((None, build_insertion(migration)));
             for Step { statement_number: number, sql } in get_steps(migration)? {
-                steps.push((Some((path, number)), json!({"sql": sql, "want_rows": false})));
+                steps.push((Some((path, Some(number))), json!({"sql": sql, "want_rows": false})));
+            }
+            // Otherwise a later file could give its orphans other parents, in those databases that lack both.
+            if pending.peek().is_some() || self.is_dry_run {
+                steps.extend(COMMIT_CHECK.map(|sql| (Some((path, None)), json!({"sql": sql}))));
             }
         }
-        let ending = if self.is_dry_run { &DRY_RUN_ENDING[..] } else { &["COMMIT"] };
-        steps.extend(ending.iter().map(|sql| (None, json!({"sql": sql}))));
+        steps.push((None, json!({"sql": if self.is_dry_run { "ROLLBACK" } else { "COMMIT" }})));
         let (sources, statements): (Vec<_>, _) = steps.into_iter().unzip();
         let was_confirmed =
             !self.is_dry_run && self.unconfirmed_names.borrow_mut().insert(name.clone());
@@ -206,7 +211,10 @@ impl Migrator<'_> {
                 if let Some(problem) = error.message.strip_prefix(ASSERTION_ERROR_PREFIX) {
                     error.message = problem.trim_end_matches('\'').to_owned();
                 }
-                Err(error).context(format!("{path}, statement {number}"))
+                Err(error).context(match number {
+                    Some(number) => format!("{path}, statement {number}"),
+                    None => format!("{path}, at its end"),
+                })
             }
             Some((error, None)) => Err(error.into()),
             None => Ok(()),

@@ -153,9 +153,10 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
         state.temporary_names.insert(name.get_name().to_ascii_lowercase());
     }
     if !lexer.accept(&["PRAGMA"]) {
-        let is_check = ["SELECT", "*", "FROM", "pragma_foreign_key_check"]
-            .iter()
-            .all(|word| lexer.accept(&[word]));
+        let is_check = ["SELECT", "*", "FROM"].iter().all(|word| lexer.accept(&[word]))
+            && lexer.parse_qualified_name().is_some_and(|(_, name)| {
+                name.get_name().eq_ignore_ascii_case("pragma_foreign_key_check")
+            });
         return Ok(is_check
             .then(|| vec![build_assertion(&build_foreign_key_query(&format!("({statement})")))]));
     }

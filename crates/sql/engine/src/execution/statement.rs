@@ -17,6 +17,8 @@ use crate::{ErrorCode, SqlError, VolumeError};
 pub(super) const MAX_ROLLBACK_BYTES: usize = 256;
 /// A cursor has no `get_autocommit`, so clients send this under the condition `is_autocommit`. A rate limit spares it.
 const AUTOCOMMIT_PROBE: &str = "SELECT 1";
+/// `db migrate` sends this between the files of one transaction.
+const DROPPED_PARENT_CHECK: &str = "PRAGMA dropped_parent_check";
 /// The errors of a BEGIN that its client cannot foresee.
 const TRANSIENT_CODES: [&str; 3] = ["SQLITE_BUSY", "STATEMENT_CANCELLED", "STATEMENT_TIMEOUT"];
 /// Short statements never reach SQLite's progress handler.
@@ -205,6 +207,11 @@ impl Execution<'_> {
             _ if kind.may_commit(sql) => {
                 connection.check_commit(sql, account)?;
                 step_statement(connection, output, call)
+            }
+            StatementKind::Other if sql == DROPPED_PARENT_CHECK => {
+                connection.complete_uncommitted_drops()?;
+                write_empty_result(output, request);
+                Ok(())
             }
             StatementKind::OtherWrite => run_schema_change(connection, output, call, requests),
             StatementKind::Rollback => {
