@@ -11,7 +11,7 @@ use flotilla_shard::{DatabaseView, ReceiptError};
 use super::attempts::KeyLock;
 use super::{Execution, Executor, Origin};
 use crate::errors::{Failure, report_unknown_outcome};
-use crate::{ErrorCode, NodeError, Operation, Reply};
+use crate::{ErrorCode, HistoryOperation, NodeError, Operation, Reply};
 
 /// A longer body takes over 30 µs to hash, and is hashed in a blocking job.
 const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
@@ -162,6 +162,14 @@ impl Execution {
             }
             Operation::Sql(_) => Ok(Reply::Body(receipt.response)),
             Operation::Delete => Ok(Reply::Done),
+            // Its client undoes it by this time, which later commits must not move.
+            Operation::History(HistoryOperation::FinishRestore { .. }) => {
+                let mut reply = self.describe_after_change().await?;
+                if let Reply::Info(info) = &mut reply {
+                    info.last_commit_at_ms = receipt.unix_time_ms;
+                }
+                Ok(reply)
+            }
             _ => self.describe_after_change().await,
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use flotilla_budget::Kind;
 use flotilla_format::{
     Change, DatabaseId, DatabaseMetadata, DatabaseName, LayerBuilder, Lsn, Payload, REGION_BYTES,
-    Record,
+    Receipt, Record,
 };
 use flotilla_pages::{
     Layer, Layers, Page, PageError, ReadHistory, Version, VersionSummary, get_region_layers,
@@ -113,6 +113,8 @@ impl Shard {
         // The state before it has a time of its own, so that a restore can be undone.
         let metadata = self.find_database(name)?.0.metadata;
         let unix_time_ms = self.context.get_unix_time_ms().max(metadata.last_commit_at_ms + 1);
+        // A repeated restore reports this time.
+        let receipt = receipt.map(|receipt| Receipt { unix_time_ms, ..receipt });
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let version = Version::new(database_id, transaction_id, base.page_size, page_count, layers);
         let result = self.log_replacement(record, version, is_authorized)?;

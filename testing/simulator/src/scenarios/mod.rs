@@ -66,6 +66,8 @@ pub enum Scenario {
     RestoresDuringLargeSnapshots,
     /// Earlier states after an owner's clock was ten minutes ahead.
     RestoresAfterWrongClock,
+    /// The owner dies between a restore's commit and its response.
+    RepeatedRestore,
     /// The pages of a deleted database leave the packs that it has shared with another.
     DeletedPagesInIdleShard,
     /// A history of one minute levels off, and frees the space of deleted databases.
@@ -588,6 +590,7 @@ impl Scenario {
             Self::RestoresDuringLargeSnapshots => {
                 history::step_times::run_restores_during_large_snapshots().await
             }
+            Self::RepeatedRestore => history::repeated_restore::run_repeated_restore().await,
             Self::RestoresAfterWrongClock => {
                 history::step_times::run_restores_after_wrong_clock().await
             }

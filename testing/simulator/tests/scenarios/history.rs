@@ -31,6 +31,11 @@ fn earlier_states_are_exact_or_refused_after_a_clock_was_ahead() {
 }
 
 #[test]
+fn repeated_restore_reports_the_time_of_its_own_commit() {
+    assert_seeds_pass(Scenario::RepeatedRestore, 10);
+}
+
+#[test]
 fn pages_of_a_deleted_database_leave_an_idle_shard() {
     assert_seeds_pass(Scenario::DeletedPagesInIdleShard, 8);
 }

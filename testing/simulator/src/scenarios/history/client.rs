@@ -15,13 +15,15 @@ use crate::client::{Target, create_request};
 use crate::cluster::Cluster;
 use crate::executor::{self, random, sleep};
 
-const PAGE_SIZE: u32 = 4096;
+pub const PAGE_SIZE: u32 = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(200);
 
+#[derive(Clone)]
 pub struct DatabaseClient<'a> {
     pub cluster: &'a Cluster,
     pub name: String,
+    pub target: Target,
     /// Whether an attempt at a write may still arrive. After an undelete, its key would not stop it.
     pub has_delayed_write: Cell<bool>,
 }
@@ -51,11 +53,11 @@ pub fn is_transient(error: &NodeError) -> bool {
 
 impl<'a> DatabaseClient<'a> {
     pub fn new(cluster: &'a Cluster, name: String) -> Self {
-        Self { cluster, name, has_delayed_write: Cell::new(false) }
+        Self { cluster, name, target: Target::Any, has_delayed_write: Cell::new(false) }
     }
 
     async fn send_request(&self, request: Request) -> Result<Reply, NodeError> {
-        self.cluster.send_request(Target::Any, random::generate_u64() as usize, request).await
+        self.cluster.send_request(self.target, random::generate_u64() as usize, request).await
     }
 
     pub async fn execute(&self, operation: impl Into<Operation>) -> Result<Reply, NodeError> {
@@ -147,7 +149,11 @@ impl<'a> DatabaseClient<'a> {
         retry_transient(attempt).await?
     }
 
-    async fn upload_file(&self, file: &Bytes, is_deleted: bool) -> Result<TransferId, NodeError> {
+    pub async fn upload_file(
+        &self,
+        file: &Bytes,
+        is_deleted: bool,
+    ) -> Result<TransferId, NodeError> {
         let begin = match is_deleted {
             true => Operation::BeginImport { page_size: PAGE_SIZE },
             false => HistoryOperation::BeginRestore { page_size: PAGE_SIZE }.into(),
