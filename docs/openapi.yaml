@@ -655,6 +655,7 @@ components:
       required: [incarnation, shard_count, members]
       properties:
         incarnation: { type: string, description: That of the node that answers }
+        public_url: { type: string, description: "Its `--public-url`, if it has one" }
         shard_count: { type: integer }
         members:
           type: array

@@ -124,6 +124,9 @@ pub struct IssuedToken {
 #[derive(Deserialize, Serialize)]
 pub struct Status {
     pub incarnation: String,
+    /// The `--public-url` of the node that answers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub public_url: Option<String>,
     pub shard_count: u32,
     pub members: Vec<Member>,
 }
@@ -158,6 +161,7 @@ impl Status {
         });
         Self {
             incarnation: status.incarnation.to_string(),
+            public_url: None,
             shard_count: status.shard_count,
             members: members.collect(),
         }

@@ -41,7 +41,7 @@ pub struct ApiArguments {
     pub json: bool,
 }
 
-fn parse_url(text: &str) -> Result<Url> {
+pub fn parse_url(text: &str) -> Result<Url> {
     let expectation = "expected a URL such as http://HOST:PORT";
     let mut url = Url::parse(text).context(expectation)?;
     ensure!(matches!(url.scheme(), "http" | "https"), expectation);

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_node::MemberHealth;
 use flotilla_server::responses::Status;
+use futures::future::try_join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::api::{ApiArguments, ApiClient, ConnectError};
+use super::api::{ApiArguments, ApiClient, ApiError, parse_url};
 use super::output::{format_columns, print_result, start_spinner};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A load balancer that chooses at random between two nodes passes these with a probability of 1 in 65,536.
+const PROBE_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 #[command(after_help = "--url must name the node itself, not a load balancer.")]
@@ -67,13 +70,17 @@ pub async fn drain_node(DrainArguments { timeout, api }: DrainArguments) -> Resu
     let spinner = start_spinner("draining");
     let request = client.build_request(Method::POST, "v1/drain").header("prefer", "wait");
     let drain = async {
+        let status = identify_node(&api).await.context("no node was drained")?;
         let response: Value = client.fetch_json(request.json(&json!({}))).await?;
-        // The node closes its port only after its shards have moved, or have stopped moving.
-        while !client
-            .get_json::<Value>("v1/status")
-            .await
-            .is_err_and(|error| error.is::<ConnectError>())
-        {
+        // The node closes its port only after its shards have moved, or have stopped moving. A proxy then has errors
+        // of its own, and a restarted node has another incarnation.
+        let is_running = || async {
+            match client.get_json::<Status>("v1/status").await {
+                Ok(later) => later.incarnation == status.incarnation,
+                Err(error) => error.is::<ApiError>(),
+            }
+        };
+        while is_running().await {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         anyhow::Ok(response)
@@ -90,4 +97,27 @@ pub async fn drain_node(DrainArguments { timeout, api }: DrainArguments) -> Resu
         );
     }
     print_result(api.json, &response, |_| format!("Drained {}", api.url))
+}
+
+/// Returns the status of the node at `--url`. Fails if that URL may be a load balancer, which would choose any node.
+async fn identify_node(api: &ApiArguments) -> Result<Status> {
+    // Each client has its own connection.
+    let read_status = async || ApiClient::new(api)?.get_json::<Status>("v1/status").await;
+    let status = read_status().await?;
+    let is_command_url = |url: &str| parse_url(url).is_ok_and(|url| url == api.url);
+    let own = status.members.iter().find(|member| member.incarnation == status.incarnation);
+    let is_public = status.public_url.as_deref().is_some_and(is_command_url);
+    let is_own = own.and_then(|member| member.url.as_deref()).is_some_and(is_command_url);
+    if status.members.len() == 1 {
+        return Ok(status);
+    }
+    let is_balanced = is_public && !is_own
+        || (try_join_all((0..PROBE_COUNT).map(|_| read_status())).await?.iter())
+            .any(|other| other.incarnation != status.incarnation);
+    ensure!(
+        !is_balanced,
+        "{} is shared by several nodes; pass the URL of one node as --url, as `flotilla status` lists it",
+        api.url
+    );
+    Ok(status)
 }

@@ -6,6 +6,7 @@ mod bucket;
 mod bucket_beside_writes;
 mod check;
 mod damage_fixture;
+mod drain;
 mod fixture;
 mod fixture_v4;
 mod foreign_files;

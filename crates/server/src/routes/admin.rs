@@ -265,7 +265,7 @@ async fn get_cluster_status(
 ) -> Json<Status> {
     let status = state.node.get_status();
     let health = state.node.check_members(&status.members).await;
-    Json(Status::new(status, health))
+    Json(Status { public_url: state.config.public_url.clone(), ..Status::new(status, health) })
 }
 
 async fn request_drain(
