@@ -201,6 +201,9 @@ impl RestrictionChanges {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TransferId(pub u64);
 
+/// Starts an idempotency key that a node has chosen. Its client does not know whether it has repeated the request.
+pub const REDIRECT_KEY_PREFIX: &str = "redirect-";
+
 #[derive(Clone, Debug)]
 pub struct Request {
     pub database: DatabaseName,

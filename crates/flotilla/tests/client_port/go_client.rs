@@ -11,6 +11,7 @@ use crate::{
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 const INVALID_STATEMENT: &str = "DELETE FROM missing";
 const GO_VERSION: &str = "libsql-remote-go-unknown";
+const GO_AGENT: (&str, &str) = ("user-agent", "Go-http-client/1.1");
 
 /// Returns the steps of a text of up to 20 MiB.
 fn build_script(statements: &[&str]) -> Value {
@@ -32,7 +33,7 @@ async fn send_batch(client: &Client, version: &str, baton: &Value, steps: &Value
 async fn post_batch(client: &Client, version: &str, baton: &Value, steps: &Value) -> Response {
     let baton = if baton.is_null() { String::new() } else { format!(r#""baton":{baton},"#) };
     let body = format!(r#"{{{baton}"requests":[{{"type":"batch","batch":{{"steps":{steps}}}}}]}}"#);
-    let headers = [("x-libsql-client-version", version)];
+    let headers = [("x-libsql-client-version", version), GO_AGENT];
     client.send_request("POST", "/db/app/v2/pipeline", &headers, body).await.unwrap()
 }
 
@@ -114,7 +115,7 @@ async fn transaction_of_separate_calls_on_a_pool_commits_nothing() {
     {
         let send_pipeline = async |path: &str, body: Value| {
             let (path, headers) =
-                (format!("{path}v2/pipeline"), [("x-libsql-client-version", GO_VERSION)]);
+                (format!("{path}v2/pipeline"), [("x-libsql-client-version", GO_VERSION), GO_AGENT]);
             let response = client.send_request("POST", &path, &headers, body.to_string()).await;
             response.unwrap().parse_json().unwrap()
         };

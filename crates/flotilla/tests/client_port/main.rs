@@ -16,6 +16,7 @@ mod oversized_requests;
 mod replaced_owner;
 mod replicas;
 mod request_buffers;
+mod resent_writes;
 mod restrictions;
 mod revoked_tokens;
 mod rotation;

@@ -47,7 +47,10 @@ async fn translated_request_needs_no_second_buffer() {
     let script = format!(
         r#"{{"baton":{baton},"requests":[{{"type":"batch","batch":{{"steps":[{step}]}}}}]}}"#
     );
-    let headers = [("x-libsql-client-version", "libsql-remote-go-unknown")];
+    let headers = [
+        ("x-libsql-client-version", "libsql-remote-go-unknown"),
+        ("user-agent", "Go-http-client/1.1"),
+    ];
     for (path, body) in [("/db/app/v2/pipeline", script), ("/db/app/v1/execute", step.to_string())]
     {
         client.send_request("POST", path, &headers, body).await.unwrap().require_success().unwrap();

@@ -17,7 +17,7 @@ use super::duplicates::Check;
 use super::volume::{ShardVolume, create_volume_id};
 use super::{Execution, Executor, Origin};
 use crate::errors::Failure;
-use crate::{Credential, ErrorCode, NodeError, Operation, Reply};
+use crate::{Credential, ErrorCode, NodeError, Operation, REDIRECT_KEY_PREFIX, Reply};
 
 impl Execution {
     pub(super) async fn execute_sql(
@@ -46,9 +46,11 @@ impl Execution {
             _ => self.open_database().await?,
         };
         let database_id = database.metadata.id;
+        let is_redirected =
+            idempotency_key.as_ref().is_some_and(|key| key.starts_with(REDIRECT_KEY_PREFIX));
         let check_access = async |execution: &Self| {
             let result = execution.check_access_to_response(database_id).await;
-            if repetition.is_some() {
+            if repetition.is_some() || is_redirected {
                 result.map_err(Failure::into_unknown_outcome)
             } else {
                 result

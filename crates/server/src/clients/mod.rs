@@ -1,9 +1,9 @@
 //! Recognizes the clients that can lose a write without an error. A client's identity can cause a refusal, a
 //! `base_url` or another form of an error, and never gives a request another meaning (journal/session-url.md).
 
-pub mod browser;
 pub mod django;
 pub mod public_url;
+pub mod resend;
 pub mod serverless;
 
 use axum::http::HeaderMap;

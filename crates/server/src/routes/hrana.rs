@@ -15,7 +15,7 @@ use flotilla_engine::{
     is_stream_close, may_commit_changes,
 };
 use flotilla_format::DatabaseName;
-use flotilla_node::{ErrorCode, Operation, Request};
+use flotilla_node::{ErrorCode, Operation, REDIRECT_KEY_PREFIX, Request};
 
 use super::cors;
 use super::stateless::StatelessEndpoint::{self, Batch, Execute};
@@ -23,7 +23,7 @@ use super::stateless::decode_response;
 use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
 use crate::clients::public_url::infer_origin;
-use crate::clients::{Sender, browser, django, serverless};
+use crate::clients::{Sender, django, resend, serverless};
 use crate::cursor::CursorReader;
 use crate::error::ApiError;
 use crate::exporter::Interface;
@@ -105,7 +105,9 @@ impl SqlRoute {
 /// What the response to a failed request needs from its URL and headers.
 struct RequestHead {
     database: DatabaseName,
+    /// Whether the client has chosen an idempotency key, with which it may repeat a failed request.
     has_key: bool,
+    is_redirected: bool,
     /// The state in the request's URL, and the URL of its database.
     session: Option<(SessionState, String)>,
 }
@@ -114,8 +116,11 @@ impl RequestHead {
     fn from_parts(state: &ServerState, parts: &Parts) -> Result<Self, ApiError> {
         let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref())?;
         let session = parts.extensions.get::<SessionState>();
+        let key = get_idempotency_key(parts);
+        let is_redirected = matches!(key, Ok(Some(key)) if key.starts_with(REDIRECT_KEY_PREFIX));
         Ok(Self {
-            has_key: !matches!(get_idempotency_key(parts), Ok(None)),
+            has_key: !is_redirected && !matches!(key, Ok(None)),
+            is_redirected,
             session: session
                 .and_then(|session| Some((*session, find_database_url(state, parts, &database)?))),
             database,
@@ -135,7 +140,7 @@ fn find_database_url(
 
 fn get_idempotency_key(parts: &Parts) -> Result<Option<&str>, ApiError> {
     let header = parts.headers.get(IDEMPOTENCY_KEY_HEADER).map(HeaderValue::to_str);
-    match header.or_else(|| browser::find_query_key(&parts.uri).map(Ok)) {
+    match header.or_else(|| resend::find_query_key(&parts.uri).map(Ok)) {
         None => Ok(None),
         Some(Ok(key)) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key)),
         Some(_) => Err(ApiError::from_invalid_request(format!(
@@ -165,6 +170,10 @@ async fn handle_request(
     state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
     let is_overloaded =
         result.as_ref().is_err_and(|error| error.get_status() == StatusCode::TOO_MANY_REQUESTS);
+    let result = result.map_err(|error| match &head {
+        Ok(head) if head.is_redirected => resend::allow_for_earlier_attempt(error),
+        _ => error,
+    });
     let response = match (result, route) {
         (Ok(response), _) => response,
         // Boxed, so that the error path does not enlarge the future of every request.
@@ -231,12 +240,12 @@ async fn execute_request(
         }
         (result, _) => result?,
     };
-    if idempotency_key.is_none() && parts.headers.contains_key(header::ORIGIN) {
+    if idempotency_key.is_none() && resend::may_resend(&parts.headers, sender) {
         let bytes = body.clone();
         if Box::pin(state.process_bytes(bytes.len(), move || may_commit_changes(endpoint, &bytes)))
             .await
         {
-            return Ok(browser::redirect_to_new_key(&state.runtime, parts.uri.query()));
+            return Ok(resend::redirect_to_new_key(&state.runtime, parts.uri.query()));
         }
     }
     let session = parts.extensions.get::<SessionState>().copied();

@@ -1,0 +1,102 @@
+//! Replays of HTTP stacks that resend a POST without telling their application.
+
+use flotilla_testkit::{Client, Response, build_pipeline};
+use serde_json::json;
+
+use crate::{
+    check_error, configure_cluster, configure_database, count_items, create_token, start_cluster,
+};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+const GO_VERSION: (&str, &str) = ("x-libsql-client-version", "libsql-remote-go-unknown");
+const DENO_AGENT: (&str, &str) = ("user-agent", "Deno/2.8.0");
+
+async fn post_sql(client: &Client, query: &str, headers: &[(&str, &str)], sql: &str) -> Response {
+    let (path, body) = (format!("/db/app/v2/pipeline{query}"), build_pipeline(&[sql]));
+    client.send_request("POST", &path, headers, body.to_string()).await.unwrap()
+}
+
+/// Returns the query to which `INSERT` is redirected.
+async fn fetch_redirect(client: &Client, headers: &[(&str, &str)]) -> String {
+    let response = post_sql(client, "", headers, INSERT).await;
+    assert_eq!(response.status, 307, "{headers:?}");
+    response.headers["location"].to_str().unwrap().to_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_that_its_stack_resends_runs_once() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for headers in [
+        &[GO_VERSION, ("user-agent", "Go-http-client/2.0")][..],
+        &[GO_VERSION, ("user-agent", "shop/1.0")],
+        &[("user-agent", "Go-http-client/2.0")],
+        &[DENO_AGENT],
+        &[("user-agent", "Bun/1.2.23")],
+    ] {
+        let initial_count = count_items(&client).await;
+        assert_eq!(post_sql(&client, "", headers, "SELECT 1").await.status, 200);
+        let query = fetch_redirect(&client, headers).await;
+        for _ in 0..2 {
+            post_sql(&client, &query, headers, INSERT).await.require_success().unwrap();
+        }
+        assert_eq!(count_items(&client).await, initial_count + 1, "{headers:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_of_a_stack_that_never_resends_takes_one_round_trip() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for headers in
+        [&[GO_VERSION, ("user-agent", "Go-http-client/1.1")][..], &[("user-agent", "node")]]
+    {
+        assert_eq!(post_sql(&client, "", headers, INSERT).await.status, 200, "{headers:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_of_a_resent_write_does_not_deny_its_commit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let token = create_token(&client, "app", json!({"access": "rw"})).await;
+    let (tenant, headers) = (client.with_token(Some(&token)), [DENO_AGENT]);
+    let query = fetch_redirect(&tenant, &headers).await;
+    post_sql(&tenant, &query, &headers, INSERT).await.require_success().unwrap();
+
+    configure_database(&client, json!({"block_reads": true})).await;
+    check_error(&post_sql(&tenant, &query, &headers, INSERT).await, 504, "OUTCOME_UNKNOWN");
+    let unused_query = fetch_redirect(&tenant, &headers).await;
+    check_error(&post_sql(&tenant, &unused_query, &headers, INSERT).await, 403, "BLOCKED");
+    configure_database(&client, json!({"block_reads": false})).await;
+
+    let revocation = client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await;
+    revocation.unwrap().require_success().unwrap();
+    // The owner refuses the first of these, and the entry node the second.
+    for _ in 0..2 {
+        check_error(&post_sql(&tenant, &query, &headers, INSERT).await, 504, "OUTCOME_UNKNOWN");
+    }
+    check_error(&post_sql(&tenant, "", &headers, INSERT).await, 401, "UNAUTHORIZED");
+    assert_eq!(count_items(&client).await, 1);
+}
+
+/// The client shows only the status of an HTTP error, and drops its baton.
+#[tokio::test(flavor = "multi_thread")]
+async fn redirected_serverless_client_keeps_its_session_after_a_refusal() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let send_sequence = async |path: &str, baton: &serde_json::Value, sql: &str| {
+        let requests =
+            format!(r#"[{{"type":"sequence","sql":"{sql}"}},{{"type":"get_autocommit"}}]"#);
+        let body = format!(r#"{{"baton":{baton},"requests":{requests}}}"#);
+        client.send_request("POST", path, &[DENO_AGENT], body).await.unwrap()
+    };
+    let path = "/db/app/v3/pipeline";
+    let response = send_sequence(path, &json!(null), "PRAGMA foreign_keys = OFF").await;
+    let baton = response.parse_json().unwrap()["baton"].take();
+    configure_database(&client, json!({"block_writes": true})).await;
+    let redirect = send_sequence(path, &baton, INSERT).await;
+    let path = format!("{path}{}", redirect.headers["location"].to_str().unwrap());
+    let response = send_sequence(&path, &baton, INSERT).await.require_success().unwrap();
+    let body = response.parse_json().unwrap();
+    assert!(
+        body["baton"].is_string() && body["results"][0]["error"]["code"] == "BLOCKED",
+        "{body}"
+    );
+}

@@ -1,0 +1,53 @@
+//! Some HTTP stacks silently resend a POST whose connection ends before the response. So their write is first
+//! redirected to a URL with a new idempotency key: a repetition of the first request runs nothing, and one of the
+//! second gets the stored response (journal/browser-idempotency-key.md).
+
+use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use flotilla_node::{ErrorCode, REDIRECT_KEY_PREFIX};
+use flotilla_runtime::Runtime;
+
+use super::Sender;
+use crate::error::ApiError;
+
+const KEY_PREFIX: &str = "idempotency_key=";
+/// Go resends only over HTTP/2, after a proxy's `REFUSED_STREAM`, and names the protocol in its `User-Agent`.
+const GO_HTTP_1_AGENT: &[u8] = b"Go-http-client/1.1";
+const RESENDING_AGENT_PREFIXES: [&[u8]; 3] = [b"Go-http-client/2", b"Deno/", b"Bun/"];
+
+/// Returns whether the request is from a stack that resends. Each of them follows a redirect.
+pub fn may_resend(headers: &HeaderMap, sender: Sender) -> bool {
+    let agent = headers.get(header::USER_AGENT).map(|value| value.as_bytes()).unwrap_or_default();
+    headers.contains_key(header::ORIGIN)
+        || RESENDING_AGENT_PREFIXES.iter().any(|prefix| agent.starts_with(prefix))
+        || sender == Sender::Go && agent != GO_HTTP_1_AGENT
+}
+
+pub fn find_query_key(uri: &Uri) -> Option<&str> {
+    uri.query()?.split('&').find_map(|parameter| parameter.strip_prefix(KEY_PREFIX))
+}
+
+/// The location is relative, so it is right behind any proxy, and the client keeps its `Authorization`.
+pub fn redirect_to_new_key(runtime: &Runtime, query: Option<&str>) -> Response {
+    let [high, low] = [(); 2].map(|()| runtime.generate_random_u64());
+    let query = query.map(|query| format!("{query}&")).unwrap_or_default();
+    let location = format!("?{query}{KEY_PREFIX}{REDIRECT_KEY_PREFIX}{high:016x}{low:016x}");
+    (StatusCode::TEMPORARY_REDIRECT, [(header::LOCATION, location)]).into_response()
+}
+
+/// Converts the `error` of a redirected request, if it can precede the search for an earlier attempt's response. The
+/// token was valid at the redirect, so a lasting refusal of it keeps its code from the next request on.
+pub fn allow_for_earlier_attempt(error: ApiError) -> ApiError {
+    use ErrorCode::*;
+    match error.0.code {
+        code @ (AuthExpired | AuthInvalid | Unauthorized | NotReady | RequestTimeout
+        | TooManyRequests | Unavailable) => {
+            let message = format!(
+                "the request failed with {}, but its client may have sent it before; it may or may not have taken effect",
+                code.get_name()
+            );
+            ApiError::new(OutcomeUnknown, message)
+        }
+        _ => error,
+    }
+}
