@@ -16,6 +16,22 @@ function isConnectError(error: unknown): boolean {
   return cause?.syscall === "connect" || CONNECT_ERROR_CODES.includes(cause?.code ?? "");
 }
 
+function isLoopback(url: URL): boolean {
+  return /^(localhost|127\.[\d.]+|0\.0\.0\.0|\[::1?\])$/.test(url.hostname);
+}
+
+/** A proxy may pass on a node's own address. The token must not lose TLS, nor go to a local process. */
+function isSafeOwner(owner: string, origin: string): boolean {
+  if (!URL.canParse(owner)) {
+    return false;
+  }
+  const [ownerUrl, originUrl] = [new URL(owner), new URL(origin)];
+  return (
+    ["https:", originUrl.protocol].includes(ownerUrl.protocol) &&
+    (!isLoopback(ownerUrl) || isLoopback(originUrl))
+  );
+}
+
 /** Stock clients send the baton first. */
 function hasBaton(body: ArrayBuffer): boolean {
   return new TextDecoder().decode(body.slice(0, 10)) === '{"baton":"';
@@ -118,7 +134,7 @@ export function createOwnerFetch(baseFetch: Fetch = fetch, maxRouteCount = 100_0
 
     owners.delete(key);
     const currentOwner = response.headers.get("flotilla-owner");
-    if (currentOwner !== null) {
+    if (currentOwner !== null && isSafeOwner(currentOwner, origin)) {
       owners.set(key, currentOwner);
     }
     for (const oldestKey of owners.keys()) {

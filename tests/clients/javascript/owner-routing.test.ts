@@ -73,6 +73,27 @@ test("wrapper: a stale route is forwarded once", async () => {
   assert.equal(await measureForwarding(client), 1);
 });
 
+test("wrapper: the token neither loses TLS nor goes to a local process", async () => {
+  for (const [origin, owner, isFollowed] of [
+    ["https://db.invalid", "http://node.invalid:8080", false],
+    ["http://db.invalid", "http://127.0.0.1:8080", false],
+    ["https://db.invalid", "https://localhost:8080", false],
+    ["http://db.invalid", "not a URL", false],
+    ["https://db.invalid", "https://node.invalid:8080", true],
+    ["http://db.invalid", "http://node.invalid:8080", true],
+  ] as const) {
+    const targets: string[] = [];
+    const ownerFetch = createOwnerFetch(async (request) => {
+      targets.push(new URL(request.url).origin);
+      return new Response("{}", { headers: { "flotilla-owner": owner } });
+    });
+    for (let index = 0; index < 2; index++) {
+      await ownerFetch(new Request(`${origin}/db/app/v2/pipeline`, { method: "POST", body: "{}" }));
+    }
+    assert.deepEqual(targets, [origin, isFollowed ? owner : origin]);
+  }
+});
+
 test("wrapper: a request whose response is lost runs once", async () => {
   let losesResponse = false;
   const fetchWithLoss = async (request: Request) => {
