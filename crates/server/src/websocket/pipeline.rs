@@ -37,10 +37,11 @@ impl SqlWork {
         self.stored_sql.iter().map(|(_, sql)| sql.len()).sum()
     }
 
-    /// Returns whether this is an `execute` or a `sequence` whose effect may end with its stream.
+    /// Returns whether this is an `execute` or a `sequence` whose effect may end with its stream. A long one is
+    /// not examined, and may do so.
     pub fn prepares_later_statements(&self) -> bool {
         matches!(self.source.request_type, "execute" | "sequence")
-            && self.find_short_text().is_some_and(|sql| prepares_later_statements(&sql))
+            && self.find_short_text().is_none_or(|sql| prepares_later_statements(&sql))
     }
 
     /// Returns the SQL of an `execute` or a `sequence`, up to `MAX_SETUP_BYTES`.
