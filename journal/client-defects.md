@@ -10,7 +10,7 @@ A recording proxy ran each program beside a correct one. The table omits batons,
 
 ## Remaining
 
-Each has an expected failure in `tests/clients`: in `test_client_defects.py`, `client-defects.test.ts` or Rust's `libsql.rs`.
+Each has an expected failure in `tests/clients`: in `test_client_defects.py`, `client-defects.test.ts` or Rust's `libsql.rs`. Go's are replays, in `client_port/go_pool.rs`.
 
 | Defect | Captured requests | Why no response helps |
 |---|---|---|
@@ -20,6 +20,9 @@ Each has an expected failure in `tests/clients`: in `test_client_defects.py`, `c
 | Python: stale `lastrowid` | A cursor with `INSERT ... RETURNING x;` | The response has `"last_insert_rowid":"1"`, which the client does not read. Described without columns, it would lose the rows |
 | npm: `run({ v })` | `"args":[],"named_args":[]` | Equal to that of `run()`. The value is never sent |
 | Rust and npm: a statement prepared before `BEGIN`; a first `SAVEPOINT` | The statement, `get_autocommit`, `close` | These differ from a correct program's, and fail. A proxy that removed `close` and returned a baton did not help: the client sent its next request with `"baton":null`. Only a stream id in `base_url` would, which proxies log |
+| Serverless: `transactionAsync()` loses pragmas | At the first URL and with a null baton, `sequence "BEGIN "`, `get_autocommit` | Equal to those of a second connection, which must not get the first one's pragmas |
+| Go: the pool loses pragmas after a proxy's 502 | At the first URL and without a baton, the next statement | The same. No node sees the failed request |
+| Go: the pool fails after a transaction of which only `BEGIN` has arrived | `execute "BEGIN"`. Then at the session URL, `close` with its baton, and each statement without one | Equal to those of `db.Exec("BEGIN")`, [whose statements must not autocommit](bugs/go-pool-stayed-aborted.md#open) |
 
 These were not captured again:
 

@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { createClient } from "@libsql/client";
+import { connect } from "@tursodatabase/serverless";
 import NativeDatabase from "libsql";
 
 import {
@@ -62,4 +63,14 @@ test("expected failure: a table is rebuilt with one call for each statement", as
     },
     { code: "UNSAFE_REQUEST" },
   );
+});
+
+test("expected failure: transactionAsync() has its connection's pragmas", async () => {
+  const connection = connect(getConfig(await createDatabase()));
+  await connection.exec("PRAGMA foreign_keys = OFF");
+  const readPragma = connection.transactionAsync((transaction) =>
+    transaction.all("PRAGMA foreign_keys"),
+  );
+  const [{ foreign_keys: foreignKeys }] = await readPragma();
+  assert.throws(() => assert.equal(foreignKeys, 0), { actual: 1 });
 });

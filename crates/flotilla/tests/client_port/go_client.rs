@@ -10,8 +10,8 @@ use crate::{
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 const INVALID_STATEMENT: &str = "DELETE FROM missing";
-const GO_VERSION: &str = "libsql-remote-go-unknown";
-const GO_AGENT: (&str, &str) = ("user-agent", "Go-http-client/1.1");
+pub const GO_VERSION: &str = "libsql-remote-go-unknown";
+pub const GO_AGENT: (&str, &str) = ("user-agent", "Go-http-client/1.1");
 
 /// Returns the steps of a text of up to 20 MiB.
 fn build_script(statements: &[&str]) -> Value {

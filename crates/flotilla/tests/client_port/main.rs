@@ -4,6 +4,7 @@ mod admin;
 mod authorization;
 mod dev;
 mod go_client;
+mod go_pool;
 mod hash_collisions;
 mod health;
 mod http;

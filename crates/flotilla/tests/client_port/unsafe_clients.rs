@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tokio_tungstenite::tungstenite::ClientRequestBuilder;
 
 use crate::socket::{Socket, build_execute};
-use crate::{check_error, configure_cluster, count_items, start_cluster};
+use crate::{build_stream_request, check_error, configure_cluster, count_items, start_cluster};
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 
@@ -95,6 +95,61 @@ async fn lone_begin_is_refused_although_its_close_arrives_later() {
     let request_id = socket.send_request(build_execute(2, "BEGIN")).await;
     while !socket.receive_message().await.is_ping() {}
     socket.receive_response(request_id).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_text_that_loses_its_effect_is_refused_although_its_close_arrives_later() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let script = format!("BEGIN; {}", format!("{INSERT};").repeat(200));
+    let statement = format!("CREATE TEMP TABLE scratch AS SELECT '{}'", "a".repeat(5000));
+    for work in
+        [json!({"type": "sequence", "stream_id": 1, "sql": script}), build_execute(1, &statement)]
+    {
+        let request =
+            build_socket_request(&client).with_sub_protocol("hrana2").with_sub_protocol("hrana1");
+        let mut socket =
+            Socket::send_upgrade(request, "hrana2").await.open_streams(ADMIN_TOKEN).await;
+        let request_id = socket.send_request(work).await;
+        assert_eq!(count_items(&client).await, 0);
+        socket.send_request(json!({"type": "close_stream", "stream_id": 1})).await;
+        // There is no ping if the close has arrived before the node has examined the text.
+        let response = loop {
+            let message = socket.receive_message().await;
+            if !message.is_ping() {
+                break serde_json::from_slice::<Value>(&message.into_data()).unwrap();
+            }
+        };
+        assert_eq!(response["request_id"], request_id);
+        assert_eq!(response["error"]["code"], "UNSAFE_REQUEST", "{response}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn begin_ends_an_aborted_transaction_only_if_its_client_has_dropped_the_baton() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let send_statement = async |baton: &Value, sql| {
+        let request = build_stream_request(baton, sql);
+        let response = client.post_json("/db/app/session/1/v3/pipeline", &request).await;
+        let mut body = response.unwrap().parse_json().unwrap();
+        (body["baton"].take(), body["results"][0]["type"].take())
+    };
+    let baton = begin_as_serverless_client(&client, &[]).await["baton"].take();
+    let mut baton = json!(format!("!{}", baton.as_str().unwrap()));
+    for (keeps_baton, sql, expected_type) in [
+        (true, "BEGIN", "error"),
+        (true, "BEGIN", "error"),
+        (true, INSERT, "error"),
+        (false, INSERT, "error"),
+        (true, INSERT, "error"),
+        (true, "BEGIN", "ok"),
+    ] {
+        let result_type;
+        (baton, result_type) =
+            send_statement(if keeps_baton { &baton } else { &Value::Null }, sql).await;
+        assert_eq!(result_type, expected_type, "{sql}");
+    }
+    let aborted_baton = json!(format!("!{}", baton.as_str().unwrap()));
+    assert_eq!(send_statement(&aborted_baton, "BEGIN").await.1, "error");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,7 @@
 //! `base_url` or another form of an error, and never gives a request another meaning (journal/session-url.md).
 
 pub mod django;
+pub mod go;
 pub mod public_url;
 pub mod resend;
 pub mod serverless;

@@ -23,7 +23,7 @@ use super::stateless::decode_response;
 use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
 use crate::clients::public_url::infer_origin;
-use crate::clients::{Sender, django, resend, serverless};
+use crate::clients::{Sender, django, go, resend, serverless};
 use crate::cursor::CursorReader;
 use crate::error::ApiError;
 use crate::exporter::Interface;
@@ -108,6 +108,7 @@ struct RequestHead {
     /// Whether the client has chosen an idempotency key, with which it may repeat a failed request.
     has_key: bool,
     is_redirected: bool,
+    is_go_client: bool,
     /// The state in the request's URL, and the URL of its database.
     session: Option<(SessionState, String)>,
 }
@@ -121,6 +122,7 @@ impl RequestHead {
         Ok(Self {
             has_key: !is_redirected && !matches!(key, Ok(None)),
             is_redirected,
+            is_go_client: Sender::from_headers(&parts.headers) == Sender::Go,
             session: session
                 .and_then(|session| Some((*session, find_database_url(state, parts, &database)?))),
             database,
@@ -332,12 +334,16 @@ async fn abort_transaction(
         return Some(response);
     }
     let session = head.as_ref().and_then(|head| Some(head.session.as_ref()?.0)).unwrap_or_default();
-    let has_key = head.is_some_and(|head| head.has_key);
+    let has_key = head.as_ref().is_some_and(|head| head.has_key);
+    let go_url = head.filter(|head| head.is_go_client).and_then(|head| Some(head.session?.1));
     let build = move || {
-        // Status 200 is final for a request with a key.
-        let response = (!has_key)
-            .then(|| serverless::build_session_response(endpoint, &bytes, session, &error));
-        response.flatten().or_else(|| {
+        let response = match go_url {
+            // Status 200 is final for a request with a key.
+            _ if has_key => None,
+            Some(url) => go::build_session_response(&bytes, session, &url, &error),
+            None => serverless::build_session_response(endpoint, &bytes, session, &error),
+        };
+        response.or_else(|| {
             let code = error.code.get_name();
             build_aborting_response(endpoint, &bytes, has_key, is_aborted, code, &error.message)
         })

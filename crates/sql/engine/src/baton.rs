@@ -19,8 +19,19 @@ const MAX_ENCODED_BYTES: usize = 128;
 pub(crate) const ABORT_PREFIX: char = '!';
 /// Precedes a baton whose client has lost a request, and gives up the stream's transaction but not its pragmas.
 pub(crate) const ROLLBACK_PREFIX: char = '~';
-/// Ends the nonce of such a baton. With a new field, the batons of earlier releases would be invalid.
-const FAILED_COMMIT_SUFFIX: &[u8; 4] = b"FAIL";
+/// Stands for no baton, in a response to a client that would discard its connection after a null.
+pub const PLACEHOLDER_BATON: &str = "-";
+
+/// What a baton records about its aborted transaction. It ends the nonce: with a new field, the batons of earlier
+/// releases would be invalid.
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub(crate) enum AbortMark {
+    /// The transaction has refused a COMMIT, so the application knows of the loss.
+    FailedCommit = u32::from_le_bytes(*b"FAIL"),
+    /// The client has dropped the transaction's baton, and may never send ROLLBACK.
+    LostBaton = u32::from_le_bytes(*b"LOST"),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Baton {
@@ -40,13 +51,12 @@ pub(crate) fn generate_stream_id(runtime: &Runtime) -> StreamId {
 }
 
 impl Baton {
-    /// Returns whether its aborted transaction has refused a COMMIT, so that the application knows of the loss.
-    pub fn has_failed_commit(&self) -> bool {
-        self.has_transaction && self.nonce.ends_with(FAILED_COMMIT_SUFFIX)
+    pub fn has_mark(&self, mark: AbortMark) -> bool {
+        self.has_transaction && self.nonce.ends_with(&(mark as u32).to_le_bytes())
     }
 
-    pub fn mark_failed_commit(&mut self) {
-        *self.nonce.last_chunk_mut().expect("the nonce is longer") = *FAILED_COMMIT_SUFFIX;
+    pub fn set_mark(&mut self, mark: AbortMark) {
+        *self.nonce.last_chunk_mut().expect("the nonce is longer") = (mark as u32).to_le_bytes();
     }
 
     pub fn encode(&self, database_id: u128, access: Access) -> String {

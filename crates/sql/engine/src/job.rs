@@ -8,14 +8,14 @@ use flotilla_sqlite::Connection;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::baton::{Baton, generate_stream_id};
+use crate::baton::{AbortMark, Baton, PLACEHOLDER_BATON, generate_stream_id};
 use crate::database::Database;
 use crate::plan::Plan;
 use crate::sql::StatementKind;
 use crate::stream::Stream;
 use crate::{
-    Access, Confirmation, Engine, ErrorCode, ReleaseCondition, SessionState, SqlError, SqlOptions,
-    SqlOutcome, StreamEffect, Volume, VolumeError, Work,
+    Access, BatonLoss, Confirmation, Engine, ErrorCode, ReleaseCondition, SessionState, SqlError,
+    SqlOptions, SqlOutcome, StreamEffect, Volume, VolumeError, Work,
 };
 
 pub(crate) struct Job {
@@ -38,14 +38,23 @@ impl Job {
         self.options.session.has_transaction && self.plan.pipeline.baton.is_none()
     }
 
-    /// Returns the response's `baton`, whose transaction `is_aborted` or not, for `Baton::has_failed_commit`.
+    /// Returns whether the request continues an aborted transaction with `mark`.
+    pub fn has_mark(&self, mark: AbortMark) -> bool {
+        match mark {
+            AbortMark::LostBaton if self.has_lost_baton() => true,
+            _ => self.baton.is_some_and(|baton| baton.has_mark(mark)),
+        }
+    }
+
+    /// Returns the response's `baton`, whose transaction `is_aborted` or not, with its `AbortMark`.
     pub fn record_failed_commit(&self, mut baton: Baton, is_aborted: bool) -> Baton {
-        if is_aborted
-            && self.options.client.hides_script_errors
-            && (self.plan.starts_with(StatementKind::Commit)
-                || self.baton.as_ref().is_some_and(Baton::has_failed_commit))
-        {
-            baton.mark_failed_commit();
+        let has_failed_commit = || {
+            self.plan.starts_with(StatementKind::Commit) || self.has_mark(AbortMark::FailedCommit)
+        };
+        if is_aborted && self.options.client.hides_script_errors && has_failed_commit() {
+            baton.set_mark(AbortMark::FailedCommit);
+        } else if is_aborted && self.has_mark(AbortMark::LostBaton) {
+            baton.set_mark(AbortMark::LostBaton);
         }
         baton
     }
@@ -127,13 +136,21 @@ impl Job {
             let baton = self.record_failed_commit(baton, true);
             baton.encode(self.volume.get_id().database_id, self.access)
         });
-        // The error reports the loss of the temporary objects, so the next request may run.
-        let SqlOptions { session, database_url, .. } = &self.options;
-        let base_url = database_url
-            .as_ref()
-            .filter(|_| baton.is_none() && session.has_temporary_objects)
-            .map(|url| SessionState { has_temporary_objects: false, ..*session }.format_url(url));
-        Ok(self.create_outcome(Ok(writer.finish(baton.as_deref(), base_url.as_deref()).into())))
+        let SqlOptions { client, session, database_url, .. } = &self.options;
+        let is_pooled = client.baton_loss == BatonLoss::BetweenCalls;
+        let state = SessionState {
+            // A request with the baton proves that the pool has not closed the transaction's stream.
+            has_transaction: session.has_transaction && (!is_pooled || self.has_lost_baton()),
+            // The error reports the loss of the temporary objects, so the next request may run.
+            has_temporary_objects: session.has_temporary_objects && baton.is_some(),
+            ..*session
+        };
+        let base_url =
+            database_url.as_ref().filter(|_| state != *session).map(|url| state.format_url(url));
+        // After a null baton, the pool would open a connection without the URL's pragmas.
+        let placeholder = (is_pooled && state.pragmas != 0).then_some(PLACEHOLDER_BATON);
+        let body = writer.finish(baton.as_deref().or(placeholder), base_url.as_deref());
+        Ok(self.create_outcome(Ok(body.into())))
     }
 
     /// Returns an outcome that shows no state of the database.

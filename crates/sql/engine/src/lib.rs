@@ -30,6 +30,7 @@ mod work;
 
 pub use activity::{DatabaseActivity, MAX_REPORTED_DATABASE_COUNT, StatementActivity};
 pub use admission::PageWait;
+pub use baton::PLACEHOLDER_BATON;
 pub use config::EngineConfig;
 pub use cursors::{CursorChunk, CursorPosition};
 pub use engine::Engine;

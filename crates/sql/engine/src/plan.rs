@@ -9,7 +9,7 @@ use flotilla_sqlite::lexer::Lexer;
 
 use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
-use crate::{Endpoint, ErrorCode, SqlError, sql};
+use crate::{Endpoint, ErrorCode, PLACEHOLDER_BATON, SqlError, sql};
 
 /// A longer body is an ordinary request, whatever it contains.
 const MAX_STREAM_CLOSE_BYTES: usize = 4 << 10;
@@ -37,7 +37,7 @@ impl Plan {
     }
 
     pub fn decode(endpoint: Endpoint, body: &[u8]) -> Result<Self, SqlError> {
-        let pipeline = decode_pipeline(endpoint, body).map_err(|error| {
+        let mut pipeline = decode_pipeline(endpoint, body).map_err(|error| {
             SqlError::refuse(ErrorCode::BadRequest, format!("invalid Hrana request: {error}"))
         })?;
         let mut analysis = Analysis::default();
@@ -45,8 +45,11 @@ impl Plan {
             analysis.add_request(request);
         }
         let Analysis { has_statement, has_write, earlier_sql_ids, element_bytes, .. } = analysis;
+        let is_stream_close =
+            body.len() <= MAX_STREAM_CLOSE_BYTES && is_closing_pipeline(&pipeline);
+        pipeline.baton.take_if(|text| &**text == PLACEHOLDER_BATON);
         Ok(Self {
-            is_stream_close: body.len() <= MAX_STREAM_CLOSE_BYTES && is_closing_pipeline(&pipeline),
+            is_stream_close,
             pipeline,
             size_bytes: body.len() + element_bytes,
             has_statement,

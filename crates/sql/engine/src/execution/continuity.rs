@@ -6,7 +6,7 @@ use flotilla_sqlite::get_setting_mask;
 
 use super::Execution;
 use crate::job::Job;
-use crate::sql::{StatementKind, find_pragma};
+use crate::sql::{StatementKind, find_counter_call, find_pragma};
 use crate::{BatonLoss, ErrorCode, SessionState};
 
 /// What the latest statements of a request have prepared for statements that have not run yet.
@@ -133,6 +133,29 @@ impl Execution<'_> {
                  temporary objects and resets its pragmas, as with PRAGMA foreign_keys = ON"
             ),
         }))
+    }
+
+    /// Refuses `sql` if it asks a new stream about the previous write, whose stream the client has closed unseen.
+    pub(super) fn check_counters_are_kept(
+        &self,
+        kind: StatementKind,
+        sql: &str,
+    ) -> Result<(), Error> {
+        let is_new_stream = match self.client.baton_loss {
+            BatonLoss::BetweenCalls => self.job.baton.is_none(),
+            // It opens a stream with `describe`.
+            BatonLoss::AtClose => self.stream.session.total_change_count == 0,
+            BatonLoss::Never | BatonLoss::AfterError => false,
+        };
+        let is_first_statement = is_new_stream && self.stream.connection.is_none();
+        let is_evaluated = kind == StatementKind::Query || kind.changes_rows();
+        match (is_first_statement && is_evaluated).then(|| find_counter_call(sql)).flatten() {
+            Some(name) => Err(create_refusal(format!(
+                "this client closes its stream after a write, so {name}() would be 0; use the result of that \
+                 write, RETURNING, or one transaction for both statements"
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn capture_state(&self, has_transaction: bool) -> SessionState {

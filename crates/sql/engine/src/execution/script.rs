@@ -6,7 +6,7 @@ use flotilla_hrana::{BatchStep, StreamRequest};
 use super::Execution;
 use super::failure::{Failure, separate_failure};
 use crate::SqlError;
-use crate::baton::Baton;
+use crate::baton::AbortMark;
 use crate::plan::find_last_transaction_end;
 use crate::sql::{StatementKind, split_statements};
 use crate::stream::{ABORTED_CODE, Transaction};
@@ -36,7 +36,7 @@ impl Execution<'_> {
     /// other statements ask for rows, or close the stream.
     pub(super) fn is_detached_script(&self, steps: &[BatchStep]) -> bool {
         self.client.hides_script_errors
-            && self.job.baton.as_ref().is_some_and(Baton::has_failed_commit)
+            && self.job.has_mark(AbortMark::FailedCommit)
             && self.stream.get_abort_error().is_some()
             && matches!(self.requests, [StreamRequest::Batch(_), StreamRequest::GetAutocommit])
             && steps.iter().all(|step| !step.statement.returns_rows)

@@ -8,6 +8,7 @@ use super::failure::{Failure, convert_to_request_error};
 use super::output::{self, Output};
 use super::schema_change::run_schema_change;
 use super::{Execution, alter_column};
+use crate::baton::AbortMark;
 use crate::database::Database;
 use crate::sql::StatementKind;
 use crate::stream::Transaction;
@@ -43,7 +44,9 @@ impl Execution<'_> {
         if let Transaction::Aborted(abort) = &self.stream.transaction {
             // A client that has lost its baton may never send ROLLBACK. In a batch, it may have added the BEGIN itself.
             let accepts_begin = abort.accepts_begin && !self.aborts_on_step_error
-                || self.has_url_transaction && !self.is_in_batch;
+                || self.has_url_transaction
+                    && self.job.has_mark(AbortMark::LostBaton)
+                    && !self.is_in_batch;
             if kind == StatementKind::Rollback {
                 self.stream.transaction = Transaction::None;
                 write_empty_result(&mut self.output, request);
@@ -83,6 +86,7 @@ impl Execution<'_> {
         if let Some(request) = request.filter(|_| self.client.rounds_integers) {
             check_float_arguments(request)?;
         }
+        self.check_counters_are_kept(kind, sql)?;
         if self.stream.is_autocommit() && kind != StatementKind::Rollback && sql != AUTOCOMMIT_PROBE
         {
             let code = ErrorCode::RateLimited.get_name();

@@ -166,6 +166,19 @@ fn pooled_connection_leaves_its_url_once_a_statement_has_continued_the_transacti
 }
 
 #[test]
+fn counter_is_refused_if_the_client_has_closed_the_stream_of_its_write() {
+    const QUERY: &str = "SELECT last_insert_rowid()";
+    let mut client = create_client_with_loss(BatonLoss::AtClose, true);
+    send_script_and_close(&mut client, INSERT);
+    send_and_follow(&mut client, json!([{"type": "describe", "sql": QUERY}]));
+    assert_starts_with(format_error(&execute(&mut client, QUERY)), "UNSAFE_REQUEST");
+    for sql in ["BEGIN", "DELETE FROM items WHERE 0", "SELECT changes()", INSERT, "COMMIT"] {
+        format_rows(&execute(&mut client, sql));
+    }
+    assert_eq!(format_rows(&execute(&mut client, QUERY)), "2");
+}
+
+#[test]
 fn loss_of_a_temporary_table_fails_one_request() {
     let mut client = create_client_with_loss(BatonLoss::AfterError, true);
     execute(&mut client, "CREATE TEMP TABLE items (value)");
