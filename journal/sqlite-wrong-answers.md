@@ -48,7 +48,7 @@ Earlier patches of these [changed stored values](bugs/sqlite-correction-regressi
 
 ## Open
 
-Stock SQLite gives the same results, so `docs/sql.md` describes them, and they have no test.
+`sqlite_defects/known_issues.rs` has the expected failures.
 
 | Defect | Why it stays |
 |---|---|

@@ -385,3 +385,28 @@ fn dump_of_a_utf16_database_that_reads_a_blob_as_text_fails() {
         assert!(error.to_string().ends_with("export a SQLite file"), "{error}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an index that was filled under both settings")]
+fn dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_like() {
+    let original = create_database(
+        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%'; INSERT INTO t VALUES ('XY');
+         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X'), ('x')",
+    );
+    let dump = dump_database(original.path());
+    restore_database(dump.as_bytes())
+        .expect("known issue: an index that was filled under both settings");
+}
+
+#[test]
+#[should_panic(expected = "known issue: stale tokens of external content")]
+fn restored_index_of_external_content_has_the_tokens_of_its_floats() {
+    // The indexed text is that of SQLite 3.40.
+    let original = create_database(
+        "CREATE TABLE c(a); INSERT INTO c VALUES (0.1 + 0.2); CREATE VIEW v AS SELECT rowid, a || ' EUR' AS a FROM c;
+         CREATE VIRTUAL TABLE t USING fts5(a, content=v); INSERT INTO t(rowid, a) VALUES (1, '0.3 EUR')",
+    );
+    let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
+    let rows = query_rows(restored.path(), "SELECT count(*) FROM t('30000000000000004')");
+    assert_eq!(rows, ["Integer(1)"], "known issue: stale tokens of external content");
+}

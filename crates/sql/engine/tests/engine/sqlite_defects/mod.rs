@@ -1,6 +1,7 @@
 //! SQLite's own defects. `build/corrections.rs` of `flotilla-sqlite` has the corrections.
 
 mod compatibility;
+mod known_issues;
 mod queries;
 mod schema_expressions;
 mod virtual_tables;
