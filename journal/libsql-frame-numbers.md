@@ -24,6 +24,7 @@ The first aim was that a frame number names one content within a generation. The
 | **Keep the WAL as long as the position, and begin each response with page 1** | Page 1 differs between any two states, so a frame that the WAL has from elsewhere always fails the comparison. No wrong rows, and pulls stay small |
 
 The first four were compared on paper. So a frame number names one content *in one replica's WAL*, and the client enforces it. A second connection to a file gets an error, as it did without padding.
+One case remains, by reading: a connection that enters a new generation truncates the WAL under the other, whose late response is then appended without a comparison. A real log would not prevent that either.
 
 ## Padding
 
@@ -39,3 +40,5 @@ Beginning a generation instead would rotate those of a small busy database every
 
 A replica of the lost history sends `GET /sync/G/N`, and so does one of the kept history. The client has no cookie, no validator and no field for a larger position, and it forgets redirects.
 So only the owner's knowledge that history was lost can help, which a `repair` and a recovery record, and a copy by another tool does not.
+
+An object's `Last-Modified` could show a copy. But `aws s3 sync` skips unchanged objects, and replication and disk snapshots keep the time. It would also invalidate every replica after an intended move to another bucket. Not built.

@@ -54,6 +54,8 @@ SUITES = {
     "rust": ("rust", [*CARGO_TEST, "--test", "libsql"]),
     "javascript-failover": ("javascript", [*NODE, "failover.test.ts"]),
     "javascript-replicas": ("javascript", [*NODE, "replica.test.ts"]),
+    "replica-writes": ("javascript", [*NODE, "replica-writes.test.ts"]),
+    "replica-differential": ("javascript", [*NODE, "replica-differential.test.ts"]),
     "python-replicas": ("python", [*PYTEST, "test_replica.py"]),
     "owner-routing": ("javascript", [*NODE, "owner-routing.test.ts"]),
     "stalls": ("javascript", [*NODE, "stalls.test.ts"]),

@@ -2,13 +2,9 @@
 import assert from "node:assert/strict";
 import { fork } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { after, test } from "node:test";
 
 import { type Client, createClient } from "@libsql/client";
-import { connect } from "@tursodatabase/sync";
 
 import {
   type Database,
@@ -18,11 +14,13 @@ import {
   isRunning,
   queryColumn,
 } from "./fixture.ts";
-
-const directory = mkdtempSync(join(tmpdir(), "flotilla-replicas-"));
-after(() => rmSync(directory, { recursive: true }));
-let pathCount = 0;
-const choosePath = () => join(directory, `${pathCount++}.db`);
+import {
+  callAdminApi,
+  choosePath,
+  createRandom,
+  openLibsqlClient,
+  openTursoClient,
+} from "./replica-fixture.ts";
 
 interface Replica {
   pull(): Promise<unknown>;
@@ -31,14 +29,6 @@ interface Replica {
 }
 
 type Opener = (database: Database, path: string, token?: string) => Promise<Replica>;
-
-function openLibsqlClient(database: Database, path: string, authToken = database.token): Client {
-  return createClient({ url: `file:${path}`, syncUrl: database.urls[0], authToken });
-}
-
-function openTursoClient(database: Database, path: string, authToken = database.token) {
-  return connect({ path, url: database.urls[0], authToken });
-}
 
 const openLibsql: Opener = async (...options) => {
   const client = openLibsqlClient(...options);
@@ -58,19 +48,6 @@ const openTurso: Opener = async (...options) => {
   };
 };
 
-async function callAdminApi(database: Database, method: string, route: string, body: object = {}) {
-  const response = await fetch(
-    new URL(`/v1/namespaces/${database.name}${route}`, database.urls[0]),
-    {
-      method,
-      headers: { authorization: `Bearer ${process.env.FLOTILLA_ADMIN_TOKEN}` },
-      body: JSON.stringify(body),
-    },
-  );
-  assert.equal(response.status, 200, await response.clone().text());
-  return response.json();
-}
-
 async function pullAndCompare(replica: Replica, server: Client, context: string): Promise<void> {
   await replica.pull();
   const queries = [
@@ -81,12 +58,6 @@ async function pullAndCompare(replica: Replica, server: Client, context: string)
     assert.deepEqual(await replica.query(sql), await queryColumn(server, sql), context);
   }
   assert.deepEqual(await replica.query("PRAGMA integrity_check"), ["ok"], context);
-}
-
-/** Returns a seeded generator of integers below its argument. */
-function createRandom(): (limit: number) => number {
-  let state = 1;
-  return (limit) => (state = (state * 48271) % 0x7fffffff) % limit;
 }
 
 function chooseStatement(random: (limit: number) => number, round: number): string {
@@ -236,7 +207,7 @@ for (const open of [openLibsql, openTurso]) {
 // The last test, because it ends two nodes.
 test("replicas equal the server after each pull, under changes, restores, kills and moves", async () => {
   const [database, server] = await createItems();
-  const random = createRandom();
+  const random = createRandom(1);
   const slots = await Promise.all(
     [1, 3, 12].flatMap((period) =>
       [openLibsql, openTurso].map(async (open) => {

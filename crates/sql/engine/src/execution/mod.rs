@@ -31,6 +31,7 @@ use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};
 use self::restart::RestartPoint;
+use self::turso_push::TursoPush;
 use crate::baton::{Baton, generate_stream_id};
 use crate::cursors::create_lost_cursor_error;
 use crate::database::Database;
@@ -293,6 +294,7 @@ impl<'a> Execution<'a> {
                 find_last_transaction_end(&steps[..steps.len() - 1], is_savepoint)
             })
         });
+        let mut push = TursoPush::recognize(steps);
         let streamable_index = self.find_streamable_step(steps);
         for (index, BatchStep { condition, statement }) in steps.iter().enumerate() {
             if streamable_index == Some(index) {
@@ -306,8 +308,10 @@ impl<'a> Execution<'a> {
                     .is_none_or(|condition| condition.evaluate(&step_outcomes, is_autocommit))
             {
                 self.output.writer.begin_step(index);
-                let result = self.check_turso_push(index, &statement.sql);
-                let error = separate_failure(result.and_then(|()| self.execute(statement)))?;
+                let error = separate_failure(match &mut push {
+                    Some(push) => self.execute_push_step(push, index),
+                    None => self.execute(statement),
+                })?;
                 self.output.writer.end_step(error.as_ref());
                 step_outcomes.push(Some(error.is_none()));
                 // The client's own last step must not end a transaction that its application expects to continue.

@@ -31,4 +31,5 @@ mod streams;
 mod support;
 mod transaction_state;
 mod transactions;
+mod turso_push;
 mod virtual_tables;

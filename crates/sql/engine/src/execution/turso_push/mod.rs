@@ -1,0 +1,275 @@
+//! Runs a push of Turso's sync client as one transaction that has the replica's effect, or none (journal/turso-push.md).
+//!
+//! The client sends its changed rows as one batch, whose steps depend only on an open transaction.
+
+mod row_change;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, Value as Argument};
+use flotilla_sqlite::lexer::{Lexer, quote_identifier};
+use flotilla_sqlite::{Connection, Value, ValueRef};
+
+use self::row_change::RowChange;
+use super::Execution;
+use super::continuity::create_refusal;
+use super::failure::{Failure, separate_failure};
+use crate::sql::StatementKind;
+
+/// The second step of each push, after its BEGIN.
+const MARKER_SQL: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id ";
+const MARKER_INDEX: usize = 1;
+/// The step before the COMMIT, unless the push has no change.
+const PROGRESS_SQL: &str = "INSERT INTO turso_sync_last_change_id(client_id, pull_gen, change_id) ";
+const FIND_PROGRESS: &str = "SELECT 1 FROM turso_sync_last_change_id WHERE client_id = ? AND (pull_gen, change_id) >= (?, ?)";
+const FIND_TRIGGER: &str = "SELECT name FROM sqlite_schema WHERE type = 'trigger' LIMIT 1";
+
+pub(super) struct TursoPush<'a> {
+    steps: &'a [BatchStep],
+    /// The existing tables whose rows the push has changed.
+    tables: BTreeMap<String, TableUse>,
+    /// The new tables without a primary key, in lower case.
+    possible_copies: BTreeSet<String>,
+    /// The first failure, which each later step repeats.
+    error: Option<Error>,
+}
+
+struct TableUse {
+    columns: Vec<String>,
+    /// One more than the highest index in `columns` that a statement has named.
+    used_column_count: usize,
+    uses_rowid: bool,
+}
+
+impl<'a> TursoPush<'a> {
+    pub fn recognize(steps: &'a [BatchStep]) -> Option<Self> {
+        let is_push = get_text(&steps.get(MARKER_INDEX)?.statement).starts_with(MARKER_SQL);
+        is_push.then(|| Self {
+            steps,
+            tables: BTreeMap::new(),
+            possible_copies: BTreeSet::new(),
+            error: None,
+        })
+    }
+
+    fn check_before_step(&mut self, connection: &Connection, index: usize) -> Result<(), Failure> {
+        if index == MARKER_INDEX + 1 {
+            self.check_progress(connection)?;
+            check_triggers(connection)?;
+            // The push has the rows that the replica's actions have changed, in any order.
+            connection.replace_foreign_key_actions()?;
+        }
+        let mut tables = self.tables.iter();
+        match index + 1 == self.steps.len() {
+            true => tables.find(|(_, table)| table.uses_rowid).map_or(Ok(()), |(name, _)| {
+                refuse_push(format!(
+                    "the replica identifies a row of table {name:?} by its rowid, which may be another row's \
+                     here; give the table a PRIMARY KEY, and rename it only on the server"
+                ))
+            }),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses a request that arrives after its retry, and would undo later changes.
+    fn check_progress(&self, connection: &Connection) -> Result<(), Failure> {
+        let statement = &self.steps[self.steps.len() - 2].statement;
+        if let [Argument::Text(client_id), Argument::Integer(generation), Argument::Integer(id)] =
+            &*statement.arguments
+            && get_text(statement).starts_with(PROGRESS_SQL)
+        {
+            let client_id = ValueRef::Text(client_id.as_bytes());
+            let arguments = [client_id, ValueRef::Integer(*generation), ValueRef::Integer(*id)];
+            if !connection.query(FIND_PROGRESS, &arguments)?.is_empty() {
+                return refuse_push("another request has pushed these changes".to_owned());
+            }
+        }
+        Ok(())
+    }
+
+    fn check_row_change(
+        &mut self,
+        connection: &Connection,
+        change: &RowChange,
+        arguments: &[Argument],
+    ) -> Result<(), Failure> {
+        let (name, row_count) = (&*change.table, connection.get_change_count());
+        let key_arguments = arguments.iter().skip(change.assigned_columns.len());
+        let mut terms = change.key.iter().zip(key_arguments);
+        if terms.any(|(term, value)| matches!(value, Argument::Null) && !term.matches_null) {
+            return refuse_push(format!(
+                "the client cannot identify a row of table {name:?} with NULL in its key; pull, which \
+                 undoes this write, and change the row on the server"
+            ));
+        }
+        // The client selects an updated row by its new key.
+        let assigns_key =
+            || change.iterate_key_columns().any(|column| change.assigned_columns.contains(column));
+        if row_count == 0 && assigns_key() {
+            return refuse_push(format!(
+                "an UPDATE of the key of table {name:?} matches no row; pull, which undoes this write, \
+                 and change a key with DELETE and INSERT"
+            ));
+        } else if row_count > 1 && !change.key.is_empty() {
+            return refuse_push(format!(
+                "the replica's key of table {name:?} matches {row_count} rows"
+            ));
+        }
+        if !self.tables.contains_key(name) {
+            let columns = list_columns(connection, name)?;
+            let table = TableUse { columns, used_column_count: 0, uses_rowid: false };
+            self.tables.insert(name.to_owned(), table);
+        }
+        let table = self.tables.get_mut(name).expect("the table has an entry");
+        table.uses_rowid |= change.key.iter().any(|term| term.column.is_none());
+        for column in change.assigned_columns.iter().chain(change.iterate_key_columns()) {
+            let unused_columns = &table.columns[table.used_column_count..];
+            let index = unused_columns.iter().position(|name| name.eq_ignore_ascii_case(column));
+            table.used_column_count += index.map_or(0, |index| index + 1);
+        }
+        Ok(())
+    }
+
+    /// The client sends neither the rows of CREATE TABLE AS nor a RENAME, so of such a rebuild only the DROP would remain.
+    fn check_table_copy(&mut self, sql: &str) -> Result<(), Failure> {
+        let mut lexer = Lexer::new(sql);
+        let is_drop = lexer.next().is_some_and(|verb| verb.is("DROP"));
+        if is_alteration(sql) || !lexer.accept(&["TABLE"]) {
+            return Ok(());
+        }
+        while lexer.accept(&["IF", "NOT", "EXISTS"]) {}
+        let Some((_, name)) = lexer.parse_qualified_name() else { return Ok(()) };
+        let name = name.get_name().to_ascii_lowercase();
+        if !is_drop {
+            self.possible_copies.extend((!lexer.any(|token| token.is("PRIMARY"))).then_some(name));
+        } else if !self.possible_copies.remove(&name)
+            && let Some(copy) = self.possible_copies.first()
+        {
+            return refuse_push(format!(
+                "table {copy:?} may be a copy of the dropped table {name:?}, whose rows the client does \
+                 not send; rebuild a table on the server"
+            ));
+        }
+        Ok(())
+    }
+
+    /// The client names the values of each row by their indexes in the replica's latest schema.
+    fn check_schema_change(&mut self, connection: &Connection) -> Result<(), Failure> {
+        check_triggers(connection)?;
+        for (name, table) in &mut self.tables {
+            let columns = list_columns(connection, name)?;
+            if !columns.is_empty()
+                && !columns.starts_with(&table.columns[..table.used_column_count])
+            {
+                return refuse_push(format!(
+                    "the replica has dropped a column of table {name:?} after it changed rows, so their \
+                     values would go to other columns; push before ALTER TABLE"
+                ));
+            }
+            table.columns = columns;
+        }
+        self.tables.retain(|_, table| !table.columns.is_empty());
+        Ok(())
+    }
+}
+
+impl Execution<'_> {
+    pub(super) fn execute_push_step(
+        &mut self,
+        push: &mut TursoPush,
+        index: usize,
+    ) -> Result<(), Failure> {
+        let sql = get_text(&push.steps[index].statement);
+        let error = match push.error.take() {
+            Some(error) => error,
+            None => match separate_failure(self.execute_checked_step(push, index))? {
+                None => return Ok(()),
+                Some(error) if is_duplicate_column(sql, &error) => return Err(error.into()),
+                Some(error) => add_remedy(error),
+            },
+        };
+        push.error = Some(error.clone());
+        // After the rollback, the client's conditions skip the later steps. It ignores any error of ADD COLUMN, so
+        // another step must run and report that.
+        let is_last_step = index + 1 == push.steps.len();
+        if !self.stream.is_autocommit() && (is_last_step || !is_alteration(sql)) {
+            self.run_statement("ROLLBACK", None)?;
+        }
+        Err(error.into())
+    }
+
+    fn execute_checked_step(&mut self, push: &mut TursoPush, index: usize) -> Result<(), Failure> {
+        let statement = &push.steps[index].statement;
+        if index <= MARKER_INDEX || !self.stream.has_open_transaction() {
+            return self.execute(statement);
+        }
+        self.with_connection(StatementKind::Query, |connection, _| {
+            push.check_before_step(connection, index)
+        })?;
+        self.execute(statement)?;
+        let sql = get_text(statement);
+        match RowChange::parse(sql) {
+            Some(change) => self.with_connection(StatementKind::Query, |connection, _| {
+                push.check_row_change(connection, &change, &statement.arguments)
+            }),
+            None if Lexer::new(sql).accept(&["CREATE", "ALTER", "DROP"]) => {
+                self.with_connection(StatementKind::Query, |connection, _| {
+                    push.check_table_copy(sql)?;
+                    push.check_schema_change(connection)
+                })
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// The push has the rows that the replica's trigger wrote, and the trigger would write them here again.
+fn check_triggers(connection: &Connection) -> Result<(), Failure> {
+    match connection.query(FIND_TRIGGER, &[])?.concat().first() {
+        Some(Value::Text(name)) => refuse_push(format!(
+            "Turso's sync client would apply the effects of trigger {name:?} twice; drop the database's \
+             triggers, or write to it without a replica"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Returns no column for a missing table.
+fn list_columns(connection: &Connection, table: &str) -> Result<Vec<String>, Failure> {
+    let sql = format!("PRAGMA main.table_info({})", quote_identifier(table));
+    let get_name = |row: Vec<Value>| match row.into_iter().nth(1) {
+        Some(Value::Text(name)) => name,
+        _ => unreachable!("a column has a name"),
+    };
+    Ok(connection.query(&sql, &[])?.into_iter().map(get_name).collect())
+}
+
+fn get_text(statement: &Statement) -> &str {
+    match &statement.sql {
+        SqlSource::Text(sql) => sql,
+        SqlSource::Stored(_) => "",
+    }
+}
+
+fn is_alteration(sql: &str) -> bool {
+    Lexer::new(sql).accept(&["ALTER"])
+}
+
+fn add_remedy(error: Error) -> Error {
+    let remedy = match error.message.starts_with("FOREIGN KEY") {
+        true => "It runs no foreign key action, so pull, and correct the child rows in the replica",
+        false => {
+            "If a retry fails too, remove the cause, or save the replica's writes and delete its files"
+        }
+    };
+    Error { message: format!("{}. This push has had no effect. {remedy}", error.message), ..error }
+}
+
+/// Returns whether another writer has added the column that `sql` adds.
+fn is_duplicate_column(sql: &str, error: &Error) -> bool {
+    is_alteration(sql) && error.message.starts_with("duplicate column name: ")
+}
+
+fn refuse_push(message: String) -> Result<(), Failure> {
+    Err(create_refusal(message).into())
+}

@@ -1,0 +1,150 @@
+//! A push of Turso's sync client, with the statements that version 0.7.1 sends, has its whole effect or none.
+
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const CREATE_PROGRESS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id (client_id TEXT PRIMARY KEY, pull_gen INTEGER, change_id INTEGER)";
+const UPSERT_PROGRESS: &str = "INSERT INTO turso_sync_last_change_id(client_id, pull_gen, change_id) VALUES (?, ?, ?) ON CONFLICT(client_id) DO UPDATE SET pull_gen=excluded.pull_gen, change_id=excluded.change_id";
+const INSERT_USER: &str = r#"INSERT INTO "users"("id", "name", "city") VALUES (?,?,?)"#;
+const DELETE_USER: &str = r#"DELETE FROM "users" WHERE "id" = ?"#;
+
+type Step<'a> = (&'a str, Value);
+
+fn create_shop() -> Client {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE users (id INTEGER PRIMARY KEY, name UNIQUE, city)",
+        "CREATE TABLE orders (id INTEGER PRIMARY KEY, user_id REFERENCES users ON DELETE CASCADE)",
+        "CREATE TABLE codes (code TEXT PRIMARY KEY, value)",
+        "CREATE TABLE tags (label UNIQUE ON CONFLICT ROLLBACK, value)",
+        "INSERT INTO users VALUES (1, 'a', 'x')",
+        "INSERT INTO orders VALUES (1, 1), (2, 1)",
+        "INSERT INTO codes VALUES ('a', 1), (NULL, 1)",
+        "INSERT INTO tags VALUES ('a', 1)",
+    ]);
+    client
+}
+
+fn convert_argument(value: &Value) -> Value {
+    match value {
+        Value::Null => json!({"type": "null"}),
+        Value::String(text) => json!({"type": "text", "value": text}),
+        number => json!({"type": "integer", "value": number.to_string()}),
+    }
+}
+
+/// Returns the error that the client would report.
+fn send_push(client: &Client, change_id: u32, changes: &[Step]) -> Option<String> {
+    let build_step = |(sql, arguments): &Step| {
+        let args = Vec::from_iter(arguments.as_array().unwrap().iter().map(convert_argument));
+        let condition = json!({"type": "not", "cond": {"type": "is_autocommit"}});
+        json!({"stmt": {"sql": sql, "args": args}, "condition": condition})
+    };
+    let mut steps = vec![json!({"stmt": {"sql": "BEGIN IMMEDIATE"}})];
+    let ending = [(UPSERT_PROGRESS, json!(["replica", 0, change_id])), ("COMMIT", json!([]))];
+    let marker = [(CREATE_PROGRESS, json!([]))];
+    steps.extend(marker.iter().chain(changes).chain(&ending).map(build_step));
+    let requests =
+        json!([{"type": "batch", "batch": {"steps": steps}}, {"type": "get_autocommit"}]);
+    let results = client.open_stream().send(requests).results;
+    assert_eq!(results[1]["response"]["is_autocommit"], true, "the push keeps the write lock");
+    let errors = results[0]["response"]["result"]["step_errors"].as_array().unwrap();
+    let is_reported = |step: &Value| !step["stmt"]["sql"].as_str().unwrap().contains("ADD COLUMN");
+    let mut errors = errors.iter().zip(&steps).filter(|(_, step)| is_reported(step));
+    errors.find_map(|(error, _)| error["message"].as_str().map(str::to_owned))
+}
+
+#[test]
+fn push_that_fails_or_would_differ_from_the_replica_has_no_effect() {
+    let none = || json!([]);
+    for (changes, expected_cause) in [
+        (vec![(INSERT_USER, json!([2, "a", "y"])), ("DROP table codes", none())], "UNIQUE"),
+        (
+            vec![(r#"INSERT INTO "new"() VALUES (?)"#, json!([1])), ("DROP table codes", none())],
+            "syntax",
+        ),
+        (vec![(r#"INSERT INTO "tags"("label") VALUES (?)"#, json!(["a"]))], "UNIQUE"),
+        (vec![("ALTER TABLE missing ADD COLUMN a", none()); 2], "no such table"),
+        (
+            vec![
+                ("CREATE TABLE IF NOT EXISTS copy (code TEXT, value);", none()),
+                ("DROP table codes", none()),
+            ],
+            "a copy",
+        ),
+        (vec![(DELETE_USER, json!([1]))], "child rows"),
+        (vec![(r#"DELETE FROM "tags" WHERE rowid = ?"#, json!([1]))], "PRIMARY KEY"),
+        (
+            vec![(r#"UPDATE "tags" SET "value" = ? WHERE _rowid_ = ?"#, json!([2, 1]))],
+            "PRIMARY KEY",
+        ),
+        (vec![(r#"DELETE FROM "codes" WHERE "code" = ?"#, json!([null]))], "NULL in its key"),
+        (vec![(r#"UPDATE "codes" SET "code" = ? WHERE "code" = ?"#, json!(["b", "b"]))], "no row"),
+        (vec![(r#"DELETE FROM "codes" WHERE "value" = ?"#, json!([1]))], "matches 2 rows"),
+        (vec![("ALTER TABLE users DROP COLUMN city", none())], "other columns"),
+        (vec![("CREATE TRIGGER log AFTER DELETE ON tags BEGIN SELECT 1; END", none())], "twice"),
+    ] {
+        let client = create_shop();
+        let initial_file = client.volume.read_file();
+        let changes = [vec![(INSERT_USER, json!([9, "z", "z"]))], changes].concat();
+        let error = send_push(&client, 1, &changes).unwrap_or_default();
+        assert!(
+            error.contains(expected_cause) && error.contains("no effect"),
+            "{changes:?}: {error}"
+        );
+        assert!(client.volume.read_file() == initial_file, "{changes:?} has committed");
+    }
+}
+
+#[test]
+fn push_runs_no_foreign_key_action_and_later_requests_do() {
+    let mut client = create_shop();
+    let delete_user = |client: &mut Client| {
+        let statement = json!({"sql": DELETE_USER, "args": [convert_argument(&json!(1))]});
+        client.send_statements(&["BEGIN"]);
+        format_rows(&client.send(json!([{"type": "execute", "stmt": statement}])).results[0]);
+        assert_eq!(client.execute("SELECT count(*) FROM orders"), "0");
+        client.execute("ROLLBACK");
+    };
+    delete_user(&mut client);
+    let replacement = [(DELETE_USER, json!([1])), (INSERT_USER, json!([1, "b", "y"]))];
+    assert_eq!(send_push(&client, 1, &replacement), None);
+    assert_eq!(client.execute("SELECT name FROM users, orders"), "b;b");
+    delete_user(&mut client);
+
+    let delete_order = |id: u32| (r#"DELETE FROM "orders" WHERE "id" = ?"#, json!([id]));
+    let cascade = [(DELETE_USER, json!([1])), delete_order(1), delete_order(2)];
+    assert_eq!(send_push(&client, 2, &cascade), None);
+    assert_eq!(client.execute("SELECT id FROM users UNION SELECT id FROM orders"), "");
+}
+
+#[test]
+fn push_succeeds_beside_the_changes_of_other_writers() {
+    let mut client = create_shop();
+    let changes = [
+        ("ALTER TABLE users ADD COLUMN city", json!([])),
+        (DELETE_USER, json!([7])),
+        (r#"UPDATE "users" SET "name" = ? WHERE "id" = ?"#, json!(["b", 7])),
+        (r#"UPDATE "users" SET "id" = ?, "name" = ? WHERE "id" = ?"#, json!([1, "b", 1])),
+        ("ALTER TABLE users DROP COLUMN city", json!([])),
+        (r#"DELETE FROM "codes" WHERE "code" IS ?"#, json!([null])),
+        (r#"DELETE FROM "tags" WHERE rowid = ?"#, json!([1])),
+        ("CREATE TABLE IF NOT EXISTS labels (label PRIMARY KEY)", json!([])),
+        ("CREATE TABLE IF NOT EXISTS Scratch (value)", json!([])),
+        ("DROP table scratch", json!([])),
+        ("DROP table tags", json!([])),
+        ("UPDATE codes SET value = value + ?", json!([5])),
+    ];
+    assert_eq!(send_push(&client, 1, &changes), None);
+    assert_eq!(client.execute("SELECT * FROM users, codes"), "1,b,a,6");
+}
+
+#[test]
+fn push_that_arrives_after_its_retry_has_no_effect() {
+    let mut client = create_shop();
+    let rename = |name| (r#"UPDATE "users" SET "name" = ? WHERE "id" = ?"#, json!([name, 1]));
+    assert_eq!(send_push(&client, 2, &[rename("b"), rename("c")]), None);
+    assert!(send_push(&client, 1, &[rename("b")]).unwrap().contains("another request"));
+    assert_eq!(client.execute("SELECT name FROM users"), "c");
+}

@@ -1,0 +1,264 @@
+// Writes through replicas that the clients would lose or misapply. journal/replica-client-defects.md has their requests.
+import assert from "node:assert/strict";
+import { copyFileSync, readdirSync } from "node:fs";
+import { basename, dirname, join } from "node:path";
+import { test } from "node:test";
+
+import { type Client, createClient } from "@libsql/client";
+
+import { type Database, createDatabase, getConfig, queryColumn } from "./fixture.ts";
+import {
+  callAdminApi,
+  captureError,
+  captureTimestamp,
+  choosePath,
+  openLibsqlClient,
+  openTursoClient,
+  startProxy,
+} from "./replica-fixture.ts";
+
+const ITEMS =
+  "CREATE TABLE items (code TEXT PRIMARY KEY, note, value); INSERT INTO items VALUES ('a', 1, 2)";
+const LIST_CODES = "SELECT code FROM items ORDER BY code";
+const ACCOUNTS = `CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance, filler);
+  INSERT INTO accounts SELECT value, 100, zeroblob(3000) FROM generate_series(1, 10)`;
+const LIST_BALANCES = "SELECT balance FROM accounts";
+
+async function createServer(schema: string): Promise<[Database, Client]> {
+  const database = await createDatabase();
+  const server = createClient(getConfig(database));
+  await server.executeMultiple(schema);
+  return [database, server];
+}
+
+/** `check` returns whether the result is right. The test fails once it is, or if a call fails. */
+function testKnownIssue(name: string, check: () => Promise<boolean>): void {
+  test(`known issue: ${name}`, async () => assert(!(await check()), "the issue is fixed"));
+}
+
+async function hasRows(client: Client, sql: string, expected: unknown[]): Promise<boolean> {
+  return String(await queryColumn(client, sql)) === String(expected);
+}
+
+function buildTransfer(sourceId: number, targetId: number): string {
+  return `UPDATE accounts SET balance = balance + iif(id = ${sourceId}, -1, 1) WHERE id IN (${sourceId}, ${targetId})`;
+}
+
+/** Each of these pulls has an odd number of changed pages, and so needs padding. */
+async function runPaddedPulls(server: Client, replica: Client): Promise<void> {
+  for (let round = 0; round < 20; round++) {
+    await server.execute(buildTransfer(9, 10));
+    await replica.sync();
+  }
+}
+
+for (const [name, schema, sql, expectedError] of [
+  [
+    "a table rebuild",
+    ITEMS,
+    `CREATE TABLE copy (code TEXT PRIMARY KEY); INSERT INTO copy SELECT code FROM items;
+     DROP TABLE items; ALTER TABLE copy RENAME TO items`,
+    /syntax error/,
+  ],
+  [
+    "a table rebuild with CREATE TABLE AS",
+    ITEMS,
+    "CREATE TABLE copy AS SELECT code FROM items; DROP TABLE items; ALTER TABLE copy RENAME TO items",
+    /may be a copy/,
+  ],
+  ["an update of a text key", ITEMS, "UPDATE items SET code = 'b'", /matches no row/],
+  [
+    "a row with NULL in its key",
+    "CREATE TABLE items (code, part, PRIMARY KEY (code, part)); INSERT INTO items VALUES ('a', NULL)",
+    "DELETE FROM items",
+    /NULL in its key/,
+  ],
+  [
+    "a row without a key",
+    "CREATE TABLE items (code); INSERT INTO items VALUES ('a')",
+    "DELETE FROM items",
+    /PRIMARY KEY/,
+  ],
+  [
+    "a row before a dropped column",
+    ITEMS,
+    "INSERT INTO items VALUES ('b', 1, 2); ALTER TABLE items DROP COLUMN note; ALTER TABLE items ADD COLUMN note",
+    /other columns/,
+  ],
+] as const) {
+  test(`Turso's push of ${name} fails without an effect`, async () => {
+    const [database, server] = await createServer(schema);
+    const replica = await openTursoClient(database, choosePath());
+    await replica.exec(sql);
+    await assert.rejects(replica.push(), expectedError);
+    await assert.rejects(replica.push(), /no effect/);
+    assert.deepEqual(await queryColumn(server, LIST_CODES), ["a"]);
+  });
+}
+
+test("a pull undoes Turso's refused update of a key, and later pushes succeed", async () => {
+  const [database, server] = await createServer(ITEMS);
+  const replica = await openTursoClient(database, choosePath());
+  await replica.exec("UPDATE items SET code = 'b'; INSERT INTO items (code) VALUES ('c')");
+  await assert.rejects(replica.push(), /matches no row/);
+  await server.execute("INSERT INTO items (code) VALUES ('d')");
+  await replica.pull();
+  await replica.push();
+  assert.deepEqual(await queryColumn(server, LIST_CODES), ["a", "c", "d"]);
+});
+
+test("Turso's push deletes only the child rows that the replica has deleted", async () => {
+  const [database, server] = await createServer(`${ITEMS};
+    CREATE TABLE parts (id INTEGER PRIMARY KEY, code REFERENCES items ON DELETE CASCADE);
+    INSERT INTO parts VALUES (1, 'a')`);
+  const replica = await openTursoClient(database, choosePath());
+  await replica.exec("REPLACE INTO items (code) VALUES ('a')");
+  await replica.push();
+  await replica.exec("DELETE FROM items");
+  await assert.rejects(replica.push(), /FOREIGN KEY/);
+  assert.deepEqual(await queryColumn(server, "SELECT id FROM parts"), [1]);
+  await replica.exec("DELETE FROM parts");
+  await replica.push();
+  assert.deepEqual(
+    await queryColumn(server, "SELECT code FROM items UNION SELECT id FROM parts"),
+    [],
+  );
+});
+
+test("a Turso replica does not repeat a push that a restore has undone", async () => {
+  const [database, server] = await createServer(ITEMS);
+  const [replica, timestamp] = [
+    await openTursoClient(database, choosePath()),
+    await captureTimestamp(),
+  ];
+  await replica.exec("DELETE FROM items");
+  await replica.push();
+  await callAdminApi(database, "POST", "/restore", { timestamp });
+  for (const method of ["push", "pull", "push"] as const) {
+    await replica[method]();
+  }
+  assert.deepEqual(await replica.all(LIST_CODES), [{ code: "a" }]);
+  assert.deepEqual(await queryColumn(server, LIST_CODES), ["a"]);
+});
+
+test("libSQL's sync fails after a local VACUUM", async () => {
+  const [database, server] = await createServer(ACCOUNTS);
+  const replica = openLibsqlClient(database, choosePath());
+  await runPaddedPulls(server, replica);
+  await replica.execute("VACUUM");
+  await server.execute(buildTransfer(1, 2));
+  await assert.rejects(replica.sync(), /WalConflict/);
+});
+
+test("a late response does not overwrite what another libSQL connection has pulled", async (context) => {
+  const [[database, server], path] = [await createServer(ACCOUNTS), choosePath()];
+  const proxy = await startProxy(database);
+  context.after(proxy.stop);
+  const replica = openLibsqlClient(proxy.database, path);
+  await runPaddedPulls(server, replica);
+  await server.execute(buildTransfer(1, 2));
+  const sql = buildTransfer(2, 3);
+  await proxy.sendCommand({ action: "overtakeResponse", text: "/sync/", sql, path });
+  await assert.rejects(replica.sync(), /WalConflict/);
+  const reopened = openLibsqlClient(database, path);
+  await reopened.sync();
+  assert.deepEqual(
+    await queryColumn(reopened, LIST_BALANCES),
+    await queryColumn(server, LIST_BALANCES),
+  );
+});
+
+test("a rate limit fails no libSQL write that has committed", async () => {
+  const [database, server] = await createServer(ITEMS);
+  const replica = openLibsqlClient(database, choosePath());
+  // A write takes two requests, and its pull a third.
+  await callAdminApi(database, "POST", "/config", { max_requests_per_second: 2 });
+  const error = await captureError(replica.execute("DELETE FROM items"));
+  await callAdminApi(database, "POST", "/config", { max_requests_per_second: 0 });
+  assert.deepEqual(await queryColumn(server, LIST_CODES), error ? ["a"] : [], error);
+});
+
+for (const [name, sql, query, expected] of [
+  [
+    "a renamed table",
+    "ALTER TABLE items RENAME TO copy",
+    "SELECT count(*) FROM pragma_table_info('copy')",
+    [3],
+  ],
+  [
+    "the rows of CREATE TABLE AS",
+    "CREATE TABLE copy AS SELECT * FROM items",
+    "SELECT code FROM copy",
+    ["a"],
+  ],
+  ["a view", "CREATE VIEW copy AS SELECT 1", "SELECT count(*) FROM pragma_table_info('copy')", [1]],
+  [
+    "an upsert that changes a key",
+    "INSERT INTO items (code) VALUES ('a') ON CONFLICT DO UPDATE SET code = 'b'",
+    LIST_CODES,
+    ["b"],
+  ],
+] as const) {
+  testKnownIssue(`Turso pushes ${name}`, async () => {
+    const [database, server] = await createServer(ITEMS);
+    const replica = await openTursoClient(database, choosePath());
+    await replica.exec(sql);
+    await replica.push();
+    return hasRows(server, query, [...expected]);
+  });
+}
+
+testKnownIssue("Turso pushes a write after its files were restored from a backup", async () => {
+  const [[database, server], path, backupPath] = [
+    await createServer(ITEMS),
+    choosePath(),
+    choosePath(),
+  ];
+  const insertAndPush = async (replicaPath: string, code: string) => {
+    const replica = await openTursoClient(database, replicaPath);
+    await replica.exec(`INSERT INTO items (code) VALUES ('${code}')`);
+    await replica.push();
+    await replica.close();
+  };
+  await insertAndPush(path, "b");
+  for (const name of readdirSync(dirname(path)).filter((name) => name.startsWith(basename(path)))) {
+    copyFileSync(join(dirname(path), name), backupPath + name.slice(basename(path).length));
+  }
+  await insertAndPush(path, "c");
+  await insertAndPush(backupPath, "d");
+  return hasRows(server, LIST_CODES, ["a", "b", "c", "d"]);
+});
+
+testKnownIssue("a lone BEGIN on a libSQL replica keeps the next write uncommitted", async () => {
+  const [database, server] = await createServer(ITEMS);
+  const replica = openLibsqlClient(database, choosePath());
+  await replica.execute("BEGIN");
+  await replica.execute("DELETE FROM items");
+  return hasRows(server, LIST_CODES, ["a"]);
+});
+
+testKnownIssue("a libSQL replica sends a script that sets busy_timeout", async () => {
+  const [database, server] = await createServer(ITEMS);
+  const replica = openLibsqlClient(database, choosePath());
+  await replica.executeMultiple("PRAGMA busy_timeout = 5; DELETE FROM items");
+  await replica.sync();
+  return hasRows(server, LIST_CODES, []);
+});
+
+testKnownIssue("a libSQL replica notices a local write that it has checkpointed", async () => {
+  const [database, server] = await createServer(ACCOUNTS);
+  const replica = openLibsqlClient(database, choosePath());
+  await runPaddedPulls(server, replica);
+  await replica.executeMultiple(`${buildTransfer(1, 2)}; PRAGMA wal_checkpoint(TRUNCATE)`);
+  await server.execute(buildTransfer(3, 4));
+  await replica.sync();
+  return hasRows(replica, LIST_BALANCES, await queryColumn(server, LIST_BALANCES));
+});
+
+testKnownIssue("a libSQL write that reports WalConflict has not committed", async () => {
+  const [database, server] = await createServer(ITEMS);
+  const replica = openLibsqlClient(database, choosePath());
+  await replica.execute("VACUUM");
+  await assert.rejects(replica.execute("DELETE FROM items"), /WalConflict/);
+  return hasRows(server, LIST_CODES, ["a"]);
+});
