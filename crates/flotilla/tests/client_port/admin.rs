@@ -104,3 +104,14 @@ async fn request_is_in_the_audit_log_before_it_takes_effect() {
         log = node.wait_for_log("DELETE /v1/namespaces/app") => log.unwrap(),
     };
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_log_names_the_database_of_a_dump_and_marks_a_restore() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let dump = client.send_request("GET", "/dump", &[("x-namespace", "app")], "").await.unwrap();
+    let path = "/v1/namespaces/app/import?replace=true";
+    client.send_request("POST", path, &[], dump.get_text()).await.unwrap();
+    for text in ["status=200 database=\"app\"", "token_name=\"primary\" replace=true"] {
+        cluster.get_node(0).wait_for_log(text).await.unwrap();
+    }
+}
