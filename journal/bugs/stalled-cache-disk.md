@@ -7,7 +7,7 @@ Found by an independent model tester of clients' histories. Reads and writes of 
 **Fix.** A read that the kernel's cache can answer is still direct, with `RWF_NOWAIT`. Every other call runs on one of 16 threads, and its caller waits for 1 s. From a timeout until that call returns,
 all such calls fail at once. The node then behaves as with a failed disk, and logs it.
 
-**Twins.** Not covered: a disk that is slow but answers within 1 s, the opening of `--cache-dir` at a start, and the temporary files of imports and exports.
+**Twins.** Not covered: a disk that is slow but answers within 1 s, and the opening of `--cache-dir` at a start. [The files of transfers](stalled-disk-beside-a-dump.md) were fixed later.
 
 **Test.** `calls_fail_from_a_timeout_until_the_stalled_call_returns`, and the tester's script on real nodes.
 

@@ -116,6 +116,11 @@ impl Runtime {
         receive_output(receiver).await
     }
 
+    /// Like `run_blocking`, for a job that nothing awaits.
+    pub fn spawn_blocking(&self, job: impl FnOnce() + Send + 'static) {
+        self.platform.spawn_blocking(Box::new(job));
+    }
+
     /// Like `run_blocking`, but other jobs overtake `job` while the processor is saturated.
     pub async fn run_blocking_with_low_priority<T: Send + 'static>(
         &self,

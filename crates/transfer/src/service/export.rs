@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
 use super::admission::TransferKind;
-use super::directory::{TemporaryFile, create_temporary_file};
+use super::directory::TemporaryFile;
 use super::import::read_dimensions;
 use super::job::{Job, JobGuard};
 use super::regions::{
@@ -90,14 +90,12 @@ async fn open_file(
     }
     let file = download_file(job, source).await?;
     let supervisor = job.create_supervisor(file.get_path().to_owned(), u64::MAX);
-    let convert = move || {
+    let source_job = job.clone();
+    let convert = move |_: &Job| {
         export_vector_indexes(file.get_path(), &supervisor)?;
-        Ok::<_, TransferError>(FileSource {
-            dimensions: read_dimensions(&file)?,
-            file: Arc::new(file),
-        })
+        Ok(FileSource { job: source_job, dimensions: read_dimensions(&file)?, file })
     };
-    Ok(Box::new(job.runtime.run_blocking(convert).await?))
+    Ok(Box::new(job.access_disk(convert).await?))
 }
 
 /// Streams regions as they arrive. Once the first has been sent, a lost transfer cannot restart,
@@ -150,21 +148,23 @@ async fn export_dump(
     Ok(Export { size_bytes: None, chunks: stream::iter(first_chunk).map(Ok).chain(chunks).boxed() })
 }
 
-async fn download_file(job: &Job, source: ExportSource) -> Result<TemporaryFile, NodeError> {
+async fn download_file(
+    job: &Arc<Job>,
+    source: ExportSource,
+) -> Result<Arc<TemporaryFile>, NodeError> {
     let source = &source;
-    job.check_free_space(source.get_dimensions().get_size_bytes())?;
-    let file = create_temporary_file(&job.config.directory)?;
-    let output = &file;
+    let file = &Arc::new(job.create_file(source.get_dimensions().get_size_bytes()).await?);
     stream::iter((0..source.get_dimensions().get_region_count()).map(Ok::<_, NodeError>))
         .try_for_each_concurrent(CONCURRENT_REGION_COUNT, |region| async move {
-            let bytes = source.read_region(region).await?;
-            job.check_free_space(0)?;
-            Ok(output
-                .write_bytes(&bytes, get_region_offset(region))
-                .map_err(TransferError::from)?)
+            let (bytes, file) = (source.read_region(region).await?, file.clone());
+            let write = move |job: &Job| {
+                job.check_free_space(0)?;
+                Ok(file.write_bytes(&bytes, get_region_offset(region))?)
+            };
+            Ok(job.access_disk(write).await?)
         })
         .await?;
-    Ok(file)
+    Ok(file.clone())
 }
 
 /// Returns the chunks that `produce` sends, followed by its error, if any.

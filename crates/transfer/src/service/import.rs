@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, future};
 
 use super::admission::TransferKind;
-use super::directory::{TemporaryFile, create_temporary_file};
+use super::directory::TemporaryFile;
 use super::job::{Job, check_size};
 use super::regions::{
     Dimensions, ExportSource, FileSource, ImportTarget, RegionSource, import_regions, probe_import,
@@ -128,7 +128,7 @@ async fn run_import(
     } else {
         (ImportTarget::New { max_size_bytes }, max_size_bytes.unwrap_or(DEFAULT_MAX_SIZE_BYTES))
     };
-    let file = create_temporary_file(&job.config.directory)?;
+    let file = job.create_file(0).await?;
     let supervisor = job.create_supervisor(file.get_path().to_owned(), max_bytes);
     let reception = job.runtime.run_blocking({
         let reader =
@@ -150,7 +150,7 @@ async fn run_import(
         }
     });
     let validation = validation.shared();
-    let source = FileSource { file: file.clone(), dimensions };
+    let source = FileSource { job: job.clone(), file: file.clone(), dimensions };
     let attempt = || import_regions(&job, &database, &source, target, validation.clone());
     let create_result = |database| ImportResult { database, warnings: supervisor.take_warnings() };
     let result = job.retry_lost_transfer(attempt).await.map(create_result);

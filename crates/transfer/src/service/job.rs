@@ -13,6 +13,7 @@ use flotilla_sqlite::MemoryBudget;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use super::admission::TransferKind;
+use super::directory::{TemporaryFile, create_temporary_file};
 use super::{RequestExecutor, TransferConfig, Transfers};
 use crate::{Supervisor, TransferError};
 
@@ -211,6 +212,27 @@ impl Job {
         future: impl Future<Output = T> + Send,
     ) -> Result<T, TransferError> {
         self.runtime.block_on(self.wait_for_client(future)).ok_or(TransferError::Cancelled)?
+    }
+
+    /// Runs `call` in a blocking job, which keeps the transfer's permits. On a stalled disk, a task would block one of
+    /// the few threads that also upload commits and claim shards.
+    pub async fn access_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        call: impl FnOnce(&Self) -> Result<T, TransferError> + Send + 'static,
+    ) -> Result<T, TransferError> {
+        let job = self.clone();
+        self.runtime.run_blocking(move || call(&job)).await
+    }
+
+    pub async fn create_file(
+        self: &Arc<Self>,
+        size_bytes: u64,
+    ) -> Result<TemporaryFile, TransferError> {
+        self.access_disk(move |job| {
+            job.check_free_space(size_bytes)?;
+            create_temporary_file(&job.process_runtime, &job.config.directory)
+        })
+        .await
     }
 
     /// Returns an error unless `additional_bytes` fit in the directory for temporary files.

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::directory::TemporaryFile;
 use super::job::Job;
-use crate::{TransferError, create_empty_file};
+use crate::create_empty_file;
 
 /// Bounds the memory of a transfer, together with `REGION_BYTES`.
 pub(super) const CONCURRENT_REGION_COUNT: usize = 4;
@@ -52,6 +52,7 @@ pub(super) trait RegionSource: Sync {
 }
 
 pub(super) struct FileSource {
+    pub job: Arc<Job>,
     pub file: Arc<TemporaryFile>,
     pub dimensions: Dimensions,
 }
@@ -63,9 +64,9 @@ impl RegionSource for FileSource {
     }
 
     async fn read_region(&self, region: u32) -> Result<Bytes, NodeError> {
-        let length = self.dimensions.get_region_length(region);
-        let bytes = self.file.read_bytes(length, get_region_offset(region));
-        Ok(bytes.map_err(TransferError::from)?.into())
+        let (file, length) = (self.file.clone(), self.dimensions.get_region_length(region));
+        let read = move |_: &Job| Ok(file.read_bytes(length, get_region_offset(region))?);
+        Ok(self.job.access_disk(read).await?.into())
     }
 }
 

@@ -6,3 +6,4 @@ mod local;
 mod owner;
 mod sample;
 mod service;
+mod stalled_disk;
