@@ -17,7 +17,7 @@ never count twice, and be listed for millions of databases, also deleted ones.
 
 Those that were not built were rejected on paper. Totals merge by their maximum, so a copy may be applied any number of times, and need never be deleted in time. They pass through three stages, none of which loads a database:
 
-1. *Unlogged*, in memory and in the report. The claim after a failure reads the report beside the sealed node record, and puts its shard's part in the manifest that it writes anyway. So a second failure needs no earlier report. A report that is corrupt, or 1.5 s later than that record, is dropped, with the totals since the shard's last snapshot.
+1. *Unlogged*, in memory and in the report. The claim after a failure reads the report beside the sealed node record, and puts its shard's part in the manifest that it writes anyway. So a second failure needs no earlier report. A corrupt report is dropped, with the totals since the shard's last snapshot. A [late one](bugs/lost-and-repeated-usage.md) is added when it arrives.
 2. *In the shard*, with any snapshot that something else has caused. A record gets them there at once: for a move, a deletion, a caller who asks for them, and beyond 16,384 databases, which bounds the report at about 700 KB.
    The manifest lists the totals of catalog databases beside the catalog, and the replay of such a record reads no block.
 3. *In the catalog*, when a block is rewritten anyway, or once a manifest lists 128. A request may still be reading the old block then, so its totals stay in memory for one more round.

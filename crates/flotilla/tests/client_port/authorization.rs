@@ -206,9 +206,24 @@ async fn revocation_covers_an_issuer_whose_clock_is_ahead_within_the_limit() {
     assert_eq!(get_status_after(revoke_tokens, Duration::from_secs(5)).await, 401);
 }
 
+/// Such a token equals one that an issuer with a correct clock signs after the revocation.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a token with a later iat survives")]
+async fn revocation_covers_an_issuer_whose_clock_is_ahead_beyond_the_limit() {
+    let status = get_status_after(revoke_tokens, Duration::from_secs(20)).await;
+    assert_eq!(status, 401, "known issue: a token with a later iat survives");
+}
+
 async fn recreate_database(client: &Client) {
     client.delete_database("app").await.unwrap();
     client.create_database("app").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a deleted database's token opens its successor")]
+async fn deletion_covers_an_issuer_whose_clock_is_ahead_beyond_the_limit() {
+    let status = get_status_after(recreate_database, Duration::from_secs(15)).await;
+    assert_eq!(status, 401, "known issue: a deleted database's token opens its successor");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -155,6 +155,28 @@ async fn totals_outlast_a_deletion_and_belong_to_one_database() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn undelete_continues_the_commit_count_and_the_written_bytes() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let read_totals = async || {
+        let database = client.describe_database("app").await.unwrap();
+        ["commit_count", "written_bytes"].map(|field| database[field].as_u64().unwrap())
+    };
+    let initial = read_totals().await;
+    client.delete_database("app").await.unwrap();
+    let response = client.post_json("/v1/namespaces/app/undelete", &json!({})).await;
+    response.unwrap().require_success().unwrap();
+    assert_eq!(read_totals().await, initial);
+
+    client.execute_sql("app", &["INSERT INTO items VALUES (1)"]).await.unwrap();
+    let expected = read_totals().await;
+    assert!(expected[0] == initial[0] + 1 && expected[1] > initial[1], "{expected:?}");
+    cluster.kill_all_nodes();
+    cluster.start_stopped_nodes(CacheState::Deleted).await.unwrap();
+    cluster.wait_until_healthy().await.unwrap();
+    assert_eq!((read_totals().await, crate::count_items(&client).await), (expected, 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn failed_requests_count_in_the_usage_the_metrics_and_top() {
     let (cluster, client) = start_cluster(configure_cluster(2)).await;
     let tenant =

@@ -35,7 +35,7 @@ impl Execution {
         origin: Origin,
     ) -> Result<Check<'a>, Failure> {
         let Origin { sender, attempt } = origin;
-        let (senders, store) = (&executor.context.senders, &executor.context.store);
+        let (senders, store) = (&executor.context.senders, executor.context.get_claim_store());
         let check = self.check_key(executor, origin.get_key(), 0).await?;
         // These follow the lookup: a receipt is dropped only after its sender has finished or is frozen.
         // That applies to this node's own requests too, since a frozen node can still commit.

@@ -3,6 +3,7 @@
 mod admin;
 mod attempts;
 mod cancellations;
+mod counted_requests;
 mod cursors;
 mod deletions;
 mod duplicates;
@@ -36,6 +37,7 @@ use parking_lot::Mutex;
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
 use self::cancellations::Cancellations;
+use self::counted_requests::CountedRequests;
 use self::deletions::RecentDeletions;
 pub(crate) use self::history::describe_deletion;
 use self::keyed_outcomes::KeyedOutcomes;
@@ -61,6 +63,7 @@ pub(crate) struct Executor {
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
     cancellations: Cancellations,
+    counted_requests: CountedRequests,
     pull_permits: pulls::PullPermits,
     pull_buffers: RegionBuffers,
     rate_limiter: RateLimiter,
@@ -96,6 +99,7 @@ struct Execution {
     executor: Arc<Executor>,
     shard: Arc<Shard>,
     request: Request,
+    origin: Option<Origin>,
     /// The monotonic time just before `ticket` was taken.
     arrival_time: Duration,
     ticket: ConfirmationTicket,
@@ -139,6 +143,7 @@ impl Executor {
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             cancellations: Cancellations::default(),
+            counted_requests: CountedRequests::default(),
             pull_permits: Default::default(),
             pull_buffers: RegionBuffers::default(),
             rate_limiter: RateLimiter::default(),
@@ -169,6 +174,7 @@ impl Executor {
             executor: self.clone(),
             shard,
             request,
+            origin,
             arrival_time: self.runtime.get_monotonic_time(),
             ticket: self.context.log.begin_read(),
             receipt: None,
@@ -195,8 +201,9 @@ impl Executor {
     pub fn remove_finished_state(&self, is_sealed: impl Fn(IncarnationId) -> bool) {
         self.rate_limiter.remove_idle(self.runtime.get_monotonic_time());
         self.recent_failures.remove_expired(self.runtime.get_monotonic_time());
-        self.transfers.remove_idle(self.runtime.get_monotonic_time());
+        self.transfers.remove_abandoned(self.runtime.get_monotonic_time(), &is_sealed);
         self.cancellations.remove_expired(self.runtime.get_monotonic_time());
+        self.counted_requests.remove_senders(&is_sealed);
         self.attempts.remove_finished(|sender, request_id| {
             let first_open_id = if is_sealed(sender) { u64::MAX } else { 0 };
             request_id < self.context.senders.record_progress(sender, first_open_id)

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES, is_valid_page_size};
+use flotilla_format::{
+    DatabaseName, Epoch, IncarnationId, LayerBuilder, REGION_BYTES, is_valid_page_size,
+};
 use flotilla_pages::{Layer, PageError, Version};
 use flotilla_runtime::Pool;
 use flotilla_shard::{
@@ -43,6 +45,8 @@ struct Transfer {
     database: DatabaseName,
     epoch: Epoch,
     is_admin: bool,
+    /// The node that runs the transfer, unless it is this one.
+    sender: Option<IncarnationId>,
     last_use_time: Duration,
     content: Content,
 }
@@ -51,8 +55,10 @@ struct Transfer {
 pub(crate) struct Transfers(Mutex<BTreeMap<TransferId, Transfer>>);
 
 impl Transfers {
-    pub fn remove_idle(&self, now: Duration) {
-        self.0.lock().retain(|_, transfer| now < transfer.last_use_time + IDLE_TIMEOUT);
+    pub fn remove_abandoned(&self, now: Duration, is_sealed: impl Fn(IncarnationId) -> bool) {
+        self.0.lock().retain(|_, transfer| {
+            now < transfer.last_use_time + IDLE_TIMEOUT && !transfer.sender.is_some_and(&is_sealed)
+        });
     }
 }
 
@@ -245,7 +251,14 @@ impl Execution {
         let last_use_time = runtime.get_monotonic_time();
         transfers.insert(
             id,
-            Transfer { database, epoch: self.shard.epoch, is_admin, last_use_time, content },
+            Transfer {
+                database,
+                epoch: self.shard.epoch,
+                is_admin,
+                sender: self.origin.map(|origin| origin.sender),
+                last_use_time,
+                content,
+            },
         );
         Ok(id)
     }

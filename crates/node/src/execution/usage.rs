@@ -64,6 +64,13 @@ impl Execution {
         let Some(meter) = &self.meter else { return };
         let Some(mut work) = meter.work.lock().take() else { return };
         match result {
+            Ok(_)
+                if self.origin.is_some_and(|origin| {
+                    !self.executor.counted_requests.record_request(origin)
+                }) =>
+            {
+                return;
+            }
             Ok(_) => {}
             // The next attempt counts.
             Err(Failure::Moved) => return,

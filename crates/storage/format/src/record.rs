@@ -4,11 +4,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::compression::compress_block;
-use crate::envelope::{FormatError, create_corruption_error, serialize_after};
+use crate::envelope::{
+    FormatError, create_corruption_error, decode_optional_field, decode_payload_with_fields,
+    serialize_after,
+};
 use crate::validation::decode_page_size;
 use crate::{
-    DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PackId, PageDiff, Usage,
-    decode_extensible, v1,
+    ContinuedTotals, DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PackId,
+    PageDiff, Usage, decode_extensible, v1,
 };
 
 /// LZ4 cannot expand its input by more than this factor.
@@ -17,6 +20,7 @@ const MAX_EXPANSION: usize = 256;
 const VERSION_2_FLAG: u32 = 1 << 31;
 /// The index of `Change::Usage`.
 const USAGE_VARIANT: u32 = 7;
+const CONTINUED_TOTALS_TAG: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -63,6 +67,9 @@ pub enum Change {
         page_size: u32,
         page_count: u32,
         layers: Vec<LayerRef>,
+        /// A tagged field of the record, which version 4 lacks.
+        #[serde(skip)]
+        totals: ContinuedTotals,
     },
     /// Totals instead of increments, so that a lost record costs nothing once a later one is applied.
     Usage {
@@ -95,7 +102,12 @@ pub enum ReceiptKey {
 /// A record has no envelope of its own: the batch, section or blob part that contains it has one.
 impl Record {
     pub fn encode(&self) -> Bytes {
-        encode_compressed(self)
+        match &self.change {
+            Change::Undelete { totals, .. } => {
+                encode_compressed(&(self, CONTINUED_TOTALS_TAG, serialize_after(&[], totals)))
+            }
+            _ => encode_compressed(self),
+        }
     }
 
     /// Returns the database that a replay of the record needs, which is none for `Change::Usage`. It decodes only the
@@ -110,7 +122,14 @@ impl Record {
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         match decompress_value(bytes)? {
             (false, serialized) => decode_extensible::<v1::Record>(&serialized).map(Self::from),
-            (true, serialized) => decode_extensible(&serialized),
+            (true, serialized) => {
+                let (mut record, [field]): (Self, _) =
+                    decode_payload_with_fields(&serialized, [CONTINUED_TOTALS_TAG])?;
+                if let Change::Undelete { totals, .. } = &mut record.change {
+                    *totals = decode_optional_field(field)?;
+                }
+                Ok(record)
+            }
         }
     }
 }

@@ -5,7 +5,9 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, DatabaseMetadata, DatabaseName, Sequence, ShardId, StoredFormat};
+use crate::{
+    DatabaseId, DatabaseMetadata, DatabaseName, DeletionEvent, Sequence, ShardId, StoredFormat,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -39,6 +41,14 @@ impl AddAssign for Usage {
     }
 }
 
+/// The totals that an undeleted database continues.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContinuedTotals {
+    pub transaction_id: u64,
+    pub written_bytes: u64,
+    pub usage: Usage,
+}
+
 /// Totals that are kept apart from the metadata of their databases, which may have lower ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsageTotals(pub BTreeMap<DatabaseId, (DatabaseName, Usage)>);
@@ -64,6 +74,12 @@ impl UsageTotals {
     pub fn remove_stored(&mut self, id: DatabaseId, stored: Usage) {
         if self.get_totals(id) == Some(stored) {
             self.0.remove(&id);
+        }
+    }
+
+    pub fn remove_deleted(&mut self, events: &[DeletionEvent]) {
+        for event in events.iter().filter(|event| !event.is_reversal) {
+            self.0.remove(&event.metadata.id);
         }
     }
 

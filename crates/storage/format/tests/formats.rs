@@ -511,6 +511,7 @@ fn records_that_version_4_has_added_match_their_golden_files() {
                 page_size: PAGE_SIZE,
                 page_count: 7,
                 layers: layers.clone(),
+                totals: ContinuedTotals::default(),
             },
         ),
         (
@@ -670,4 +671,15 @@ proptest! {
         prop_assert!(check_object(chunk, offset, byte) && check_object(progress, offset, byte));
         prop_assert!(check_object(problems, offset, byte));
     }
+}
+
+#[test]
+fn undelete_record_of_version_5_has_its_totals() {
+    let usage = Usage { request_count: 9, ..Usage::default() };
+    let totals = ContinuedTotals { transaction_id: 3, written_bytes: 1 << 40, usage };
+    let mut record = Record::decode(&read_golden_file("record-undelete", 4, &[])).unwrap();
+    let Change::Undelete { totals: field, .. } = &mut record.change else { panic!("{record:?}") };
+    *field = totals;
+    assert_eq!(read_golden_file("record-undelete", 5, &record.encode()), record.encode());
+    assert_eq!(Record::decode(&record.encode()), Ok(record));
 }

@@ -12,7 +12,7 @@ use flotilla_log::{LogReader, LogReaders};
 use flotilla_pages::PageError;
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{ObjectError, SwapOutcome, Versioned};
+use flotilla_store::{ObjectError, Store, SwapOutcome, Versioned};
 use futures::FutureExt;
 use futures::future::{join, try_join};
 
@@ -38,6 +38,13 @@ pub enum ClaimOutcome {
     /// The write budget has no capacity for the replay. The shard is released in this epoch,
     /// so any node may claim it.
     Deferred(Epoch),
+}
+
+impl ShardContext {
+    /// Its requests do not queue behind the page fetches of tenants, which can hold all permits of their class.
+    pub fn get_claim_store(&self) -> &Store {
+        &self.log_readers.store
+    }
 }
 
 /// Replays the shard up to the end of `log` while another incarnation owns it, which leaves little
@@ -85,7 +92,8 @@ pub async fn prepare_orphan(
     let find_last_sequence =
         async { reader.find_last_sequence(reader.read_record().await?, id).await };
     let (manifest, last_sequence) =
-        try_join(context.store.read_value::<Manifest>(&key), find_last_sequence).await?;
+        try_join(context.get_claim_store().read_value::<Manifest>(&key), find_last_sequence)
+            .await?;
     if manifest.value.owner != Some(owner) {
         return Ok(None);
     }
@@ -102,9 +110,10 @@ pub async fn claim_shard(
     replica: Option<Replica>,
     grant: Option<Grant>,
 ) -> Result<ClaimOutcome, PageError> {
-    let (runtime, store, key) = (&context.runtime, &context.store, format_manifest_key(id));
+    let (runtime, store, key) =
+        (&context.runtime, context.get_claim_store(), format_manifest_key(id));
     let start_time = runtime.get_monotonic_time();
-    let watermark_store = context.log_readers.store.clone();
+    let watermark_store = store.clone();
     let read_watermark = async move { StoredWatermark::read_object(&watermark_store, id).await };
     let watermark = runtime.run_on(Pool::Background, read_watermark).shared();
     let find_grant =
@@ -118,7 +127,7 @@ pub async fn claim_shard(
     loop {
         check_epoch(id, &current.value, min_epoch)?;
         let reader = current.value.owner.map(|owner| context.log_readers.open_reader(owner));
-        let mut usage_report = None;
+        let (mut usage_report, mut late_report_reader) = (None, None);
         let log = match (&reader, find_grant(&current.value)) {
             (None, _) => None,
             // An earlier claim was stored but not completed, or a release was undone.
@@ -128,6 +137,7 @@ pub async fn claim_shard(
                 let log;
                 (log, usage_report) =
                     read_usage_beside(context, reader, locate_sealed_records(reader, id)).await;
+                late_report_reader = usage_report.is_none().then(|| reader.clone());
                 match log? {
                     None if replica.take().is_some() => {
                         current = store.read_value(&key).await?;
@@ -217,7 +227,9 @@ pub async fn claim_shard(
                             .set(time);
                     }
                 }
-                return Ok(start_shard(context, &manifest, watermark, replica));
+                let shard = start_shard(context, &manifest, watermark, replica);
+                late_report_reader.into_iter().for_each(|reader| shard.add_late_report(reader));
+                return Ok(ClaimOutcome::Claimed(shard));
             }
             (SwapOutcome::Superseded(manifest), loaded) => {
                 (current, replica) = (manifest, loaded.ok().flatten())
@@ -294,10 +306,10 @@ fn start_shard(
     manifest: &Versioned<Manifest>,
     watermark: StoredWatermark,
     Replica { id, packs, mut contents, .. }: Replica,
-) -> ClaimOutcome {
+) -> Arc<Shard> {
     contents.inherit_usage(&manifest.value.usage);
     let epoch = manifest.value.epoch;
     // An earlier owner may have left packs behind, so the first maintenance sweeps for them.
     let stored = StoredSnapshot::new(manifest, watermark, if epoch > Epoch(1) { 0 } else { 2 });
-    ClaimOutcome::Claimed(Shard::new(context.clone(), id, epoch, packs, contents, stored))
+    Shard::new(context.clone(), id, epoch, packs, contents, stored)
 }

@@ -126,9 +126,9 @@ impl ShardContents {
         {
             self.time_reversals.add_record(sequence, unix_time_ms, metadata.last_commit_at_ms);
         }
-        let first_creation_ms = match change {
-            Change::Undelete { created_at_ms, .. } => Some(created_at_ms),
-            _ => None,
+        let (first_creation_ms, mut totals) = match change {
+            Change::Undelete { created_at_ms, totals, .. } => (Some(created_at_ms), totals),
+            _ => Default::default(),
         };
         match (change, self.databases.get_mut(&name)) {
             (
@@ -138,16 +138,23 @@ impl ShardContents {
             ) => {
                 let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
                 packs.retain_until_checkpoint(&layers, sequence);
+                totals.usage.raise_to(self.usage.get_totals(database_id).unwrap_or_default());
                 let metadata = DatabaseMetadata {
                     id: database_id,
                     settings,
                     created_at_ms: first_creation_ms.unwrap_or(unix_time_ms),
                     last_commit_at_ms: unix_time_ms,
-                    written_bytes: 0,
-                    usage: self.usage.get_totals(database_id).unwrap_or_default(),
+                    written_bytes: totals.written_bytes,
+                    usage: totals.usage,
                     sync_generation: 0,
                 };
-                let version = Version::new(database_id, 0, page_size, page_count, opened_layers);
+                let version = Version::new(
+                    database_id,
+                    totals.transaction_id,
+                    page_size,
+                    page_count,
+                    opened_layers,
+                );
                 let account = self.account.get_budget().create_account();
                 self.catalog.deleted.remove(&name);
                 let database = Database::new(metadata, version, account);

@@ -129,7 +129,7 @@ impl Shard {
         &self,
         grant: &Grant,
     ) -> Result<(Epoch, Option<IncarnationId>), ObjectError> {
-        let (store, key) = (&self.context.store, format_manifest_key(self.id));
+        let (store, key) = (self.context.get_claim_store(), format_manifest_key(self.id));
         let mut current = store.read_value::<Manifest>(&key).await?;
         while grant.is_valid_for(&current.value) {
             check_version(self.id, &current.value, grant.manifest_version)?;

@@ -3,6 +3,7 @@
 //! A request raises the *unlogged* totals, which one report of the incarnation stores for all shards, and which a claim
 //! takes from there. They join the shard's contents with any snapshot, or with a record. No step loads a database.
 
+use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::time::Duration;
 
 use flotilla_format::keys::format_usage_key;
 use flotilla_format::{
-    Change, DatabaseId, DatabaseName, Manifest, ShardId, StoredFormat, Usage, UsageReport,
-    UsageTotals,
+    Change, DatabaseId, DatabaseName, Manifest, Sequence, ShardId, StoredFormat, Usage,
+    UsageReport, UsageTotals,
 };
 use flotilla_log::LogReader;
 use flotilla_runtime::Pool;
@@ -37,6 +38,8 @@ pub(crate) struct UnloggedUsage {
     totals: UsageTotals,
     /// Since the last report.
     has_grown: bool,
+    /// The increments since the claim, while the previous owner's report is outstanding.
+    increments: Option<BTreeMap<DatabaseId, Usage>>,
 }
 
 impl ShardContents {
@@ -51,13 +54,12 @@ impl ShardContents {
     /// Adds the totals of the databases that have not been deleted since the checkpoint.
     pub fn inherit_usage(&mut self, usage: &UsageTotals) {
         usage.iterate_totals().for_each(|(name, id, totals)| self.raise_usage(name, id, totals));
-        for event in self.deletions.iter().filter(|event| !event.is_reversal) {
-            self.usage.0.remove(&event.metadata.id);
-        }
+        self.usage.remove_deleted(&self.deletions);
     }
 }
 
-/// Returns the result of `other_reads`, and the report of `reader` unless only that hangs. Service comes before billing.
+/// Returns the result of `other_reads`, and the report of `reader` unless only that hangs. Service comes before
+/// billing, so `Shard::add_late_report` then follows.
 pub(crate) async fn read_usage_beside<'a, T>(
     context: &ShardContext,
     reader: &'a LogReader,
@@ -69,7 +71,7 @@ pub(crate) async fn read_usage_beside<'a, T>(
             let report = context.runtime.run_with_timeout(REPORT_TIMEOUT, read).await;
             if report.is_none() {
                 let incarnation = reader.get_incarnation();
-                tracing::error!(%incarnation, "dropping a usage report that the store does not deliver");
+                tracing::warn!(%incarnation, "serving a shard before its usage report has arrived");
             }
             (result, report)
         }
@@ -78,9 +80,17 @@ pub(crate) async fn read_usage_beside<'a, T>(
 
 /// Adds the totals of `report` to the `manifest` of a claim, so that no later claim needs that report.
 pub(crate) fn claim_reported_usage(manifest: &mut Manifest, id: ShardId, report: &UsageReport) {
+    find_reported_usage(report, id, manifest.checkpoint)
+        .inspect(|usage| manifest.usage.merge_totals(usage));
+}
+
+fn find_reported_usage(
+    report: &UsageReport,
+    id: ShardId,
+    checkpoint: Sequence,
+) -> Option<&UsageTotals> {
     // A later snapshot has all of them, and the deletions before it are unknown.
-    let usage = report.shards.get(&id).filter(|(sequence, _)| *sequence >= manifest.checkpoint);
-    usage.inspect(|(_, usage)| manifest.usage.merge_totals(usage));
+    report.shards.get(&id).filter(|(sequence, _)| *sequence >= checkpoint).map(|(_, usage)| usage)
 }
 
 impl ShardState {
@@ -115,12 +125,49 @@ impl Shard {
     pub fn add_usage(&self, name: &DatabaseName, id: DatabaseId, mut usage: Usage) {
         let Ok(mut state) = self.lock_if_serving() else { return };
         state.unlogged_usage.has_grown = true;
+        if let Some(increments) = &mut state.unlogged_usage.increments {
+            *increments.entry(id).or_default() += usage;
+        }
         if let Some((_, totals)) = state.unlogged_usage.totals.0.get_mut(&id) {
             *totals += usage;
         } else if let Ok(database) = state.get_database(name, id) {
             usage += database.metadata.usage;
             state.unlogged_usage.totals.raise_totals(name, id, usage);
         }
+    }
+
+    /// Adds the report of `reader` once it arrives. Call it before the claimed shard serves a request. Totals merge by
+    /// their maximum, so the report's are first raised by the usage since the claim.
+    pub(crate) fn add_late_report(self: &Arc<Self>, reader: Arc<LogReader>) {
+        let (shard, checkpoint) = (self.clone(), self.get_manifest().checkpoint);
+        let mut state = self.state.lock();
+        state.unlogged_usage.increments = Some(BTreeMap::new());
+        let mut deletions = state.contents.deletions.clone();
+        drop(state);
+        self.context.runtime.spawn(Pool::Foreground, async move {
+            let Some(report) = shard.stopped.run_until_cancelled(reader.read_usage()).await else {
+                return;
+            };
+            let Ok(mut state) = shard.lock_if_serving() else { return };
+            let increments = state.unlogged_usage.increments.take().unwrap_or_default();
+            let mut usage =
+                find_reported_usage(report, shard.id, checkpoint).cloned().unwrap_or_default();
+            deletions.extend_from_slice(&state.contents.deletions);
+            usage.remove_deleted(&deletions);
+            for (id, (name, mut totals)) in usage.0 {
+                totals += increments.get(&id).copied().unwrap_or_default();
+                state
+                    .unlogged_usage
+                    .totals
+                    .0
+                    .entry(id)
+                    .and_modify(|(_, unlogged)| unlogged.raise_to(totals));
+                shard.log_record(
+                    &mut state,
+                    shard.create_record(&name, id, Change::Usage { totals }),
+                );
+            }
+        });
     }
 
     /// Adds the usage so far of the databases with `ids` to their metadata. It is durable after `wait_until_durable`.

@@ -20,7 +20,7 @@ use crate::faults::seal_from_outside;
 use crate::statistics::get_statistics;
 
 /// Holds the next reply of `owner` to a forwarded request.
-fn hold_next_reply(cluster: &Cluster, owner: &Owner) -> Interception {
+pub(super) fn hold_next_reply(cluster: &Cluster, owner: &Owner) -> Interception {
     let mut target = Some(owner.index);
     cluster.network.interceptor.add_rule(Phase::Response, Effect::Hold, move |request| {
         request.lane == Lane::Data && target.take_if(|target| *target == request.target).is_some()

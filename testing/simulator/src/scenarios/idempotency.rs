@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::script::run_script;
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Phase};
 use crate::executor::{self, random, sleep};
 use crate::failure::{Failure, require};
 
@@ -57,6 +58,22 @@ pub async fn run_key_expiry() -> Result<(), Failure> {
         // The row ids show that no refused or repeated request has inserted a row.
         require_row_id(cluster, key_count, key_count + 1).await?;
         require_row_id(cluster, 0, key_count + 2).await
+    })
+    .await
+}
+
+/// The log buckets work while the main bucket, which has the receipt, is down for longer than the retention.
+pub async fn run_key_during_main_outage() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(1, 1, 1).with_zones(), async |cluster| {
+        create_table(cluster).await?;
+        require_row_id(cluster, 0, 1).await?;
+        sleep(2 * cluster.config.node.snapshot_period).await;
+        let outage = cluster
+            .intercept_store(Phase::Request, Effect::Fail, |request| request.bucket.is_none());
+        sleep(RETENTION * 4 / 3).await;
+        drop(outage);
+        sleep(2 * cluster.config.node.snapshot_period).await;
+        require_row_id(cluster, 0, 1).await
     })
     .await
 }

@@ -1,6 +1,7 @@
 //! What a run does. A seed varies the timing of every scenario, and some steps of the scripted ones.
 
 mod abandoned_buckets;
+mod abandoned_work;
 mod balancing;
 mod catalog;
 mod compaction;
@@ -206,6 +207,8 @@ pub enum Scenario {
     DeletionBeforeRepeat,
     /// Responses for `Idempotency-Key` reach their size limit, and then expire.
     KeyExpiry,
+    /// An `Idempotency-Key` is repeated after a long outage of the main bucket alone.
+    KeyDuringMainOutage,
     /// Many responses for `Idempotency-Key` pass through snapshots and a change of owner.
     ReceiptFiles,
     /// Writes with keys are repeated through a store outage that is longer than a key's retention.
@@ -312,6 +315,18 @@ pub enum Scenario {
     UsageThroughCatalog,
     /// A takeover cannot read the usage report of the killed node.
     HangingUsageReport,
+    /// A drain leaves shards to a takeover.
+    UsageOfIncompleteDrain,
+    /// A forwarded read runs twice.
+    UsageOfRepeatedRead,
+    /// A node is killed while exports through it hold the slots of a database's tokens.
+    TransfersOfKilledNode,
+    /// A node dies while abandoned page fetches hang on its successor.
+    TakeoverBesideAbandonedFetches,
+    /// A revoked token continues its transaction at a live owner.
+    ReadAfterRevocation,
+    /// The same at an owner that was replaced while its clock stood still. It fails, which is a known issue.
+    ReadAfterRevocationAndPause,
     /// Merges stall during a database's last writes.
     IdleAfterStalledMerges,
     /// The same, and its owner is killed.
@@ -717,6 +732,7 @@ impl Scenario {
             Self::LostReply => forwarding::run_lost_reply().await,
             Self::DeletionBeforeRepeat => forwarding::run_deletion_before_repeat().await,
             Self::KeyExpiry => idempotency::run_key_expiry().await,
+            Self::KeyDuringMainOutage => idempotency::run_key_during_main_outage().await,
             Self::ReceiptFiles => idempotency::run_receipt_files().await,
             Self::LongOutage => retries::run_long_outage().await,
             Self::DelayedAttempt => retries::run_delayed_attempt().await,
@@ -767,6 +783,14 @@ impl Scenario {
             Self::ScanOfIdleDatabases => idle_databases::run_scan_of_idle_databases().await,
             Self::ReadsOfIdleDatabases => usage::run_reads_of_idle_databases().await,
             Self::HangingUsageReport => usage::run_hanging_usage_report().await,
+            Self::UsageOfIncompleteDrain => usage::run_usage_of_incomplete_drain().await,
+            Self::UsageOfRepeatedRead => usage::run_usage_of_repeated_read().await,
+            Self::TransfersOfKilledNode => abandoned_work::run_transfers_of_killed_node().await,
+            Self::TakeoverBesideAbandonedFetches => {
+                abandoned_work::run_takeover_beside_abandoned_fetches().await
+            }
+            Self::ReadAfterRevocation => revocation::run_read_after_revocation(false).await,
+            Self::ReadAfterRevocationAndPause => revocation::run_read_after_revocation(true).await,
             Self::UsageThroughCatalog => usage::run_usage_through_catalog().await,
             Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,

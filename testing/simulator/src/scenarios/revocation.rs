@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::{Action, OperationKind, get_database_name};
-use flotilla_node::Operation;
+use flotilla_node::{Credential, Operation, Reply, Request, TokenScope};
 use futures::future::try_join_all;
+use serde_json::{Value, json};
 
 use super::script::{require_success, run_script};
 use crate::client::{Target, create_request};
@@ -47,6 +48,63 @@ pub async fn run_revocation_after_takeover() -> Result<(), Failure> {
             cluster.workload.run_operation_on(&client, OperationKind::Revocation, 0).await;
         isolation.take();
         require_success("a revocation", [outcome])
+    })
+    .await
+}
+
+/// A revoked token continues its open transaction at the first owner. If `is_paused`, that was paused with its clock
+/// stopped, and replaced meanwhile.
+pub async fn run_read_after_revocation(is_paused: bool) -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 1, 1), async |cluster| {
+        let (owner, name) = (cluster.find_owner(0)?, get_database_name(0));
+        cluster.client_timeout.set(Duration::from_secs(10));
+        let send_to = async |target, request| {
+            cluster.send_request(target, 0, request).await.map_err(|error| error.message)
+        };
+        let description = create_request(&name, Operation::Describe, Bytes::new());
+        let Reply::Info(database) = send_to(Target::Any, description).await? else {
+            panic!("the reply has no Info")
+        };
+        let scope = TokenScope::Exact {
+            database_id: database.id,
+            token_generation: database.token_generation,
+        };
+        let read_schema = async |baton: Value, sql: &str| {
+            let body = json!({"baton": baton, "requests": [{"type": "sequence", "sql": sql}]});
+            let request =
+                create_request(&name, Operation::Sql(Default::default()), body.to_string().into());
+            let credential =
+                Credential::Token { is_read_only: true, scope, expiry_time_ms: u64::MAX };
+            let reply = send_to(Target::Only(owner.index), Request { credential, ..request }).await;
+            let Ok(Reply::Body(body)) = reply else { return None };
+            serde_json::from_slice::<Value>(&body)
+                .ok()
+                .filter(|body| body["results"][0]["type"] == "ok")
+        };
+        let response = read_schema(Value::Null, "BEGIN; SELECT * FROM sqlite_schema").await;
+        let baton = response.ok_or("the first read has failed".to_owned())?["baton"].take();
+
+        let process = owner.machine.get_process().ok_or("the owner has no process".to_owned())?.id;
+        let _isolation = is_paused.then(|| {
+            process.pause_after(0);
+            process.adjust_clock(Duration::ZERO, 0);
+            let is_cut = move |request: &StoreRequest| request.machine == owner.index;
+            (
+                cluster.intercept_store(Phase::Request, Effect::Hold, is_cut),
+                cluster.cut_from_peers(owner.index),
+            )
+        });
+        let revocation = Operation::Configure {
+            max_size_bytes: None,
+            restrictions: Default::default(),
+            revokes_tokens: true,
+        };
+        send_to(Target::AnyExcept(owner.index), create_request(&name, revocation, Bytes::new()))
+            .await?;
+        process.adjust_clock(Duration::ZERO, 100);
+        process.resume();
+        let response = read_schema(baton, "SELECT * FROM sqlite_schema").await;
+        require(response.is_none(), || "a revoked token has read its snapshot".to_owned())
     })
     .await
 }

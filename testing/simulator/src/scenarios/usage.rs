@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_checker::get_database_name;
 use flotilla_format::{DatabaseName, ShardId};
 use flotilla_node::{ListQuery, NodeConfig, Operation, Reply};
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 
 use super::damaged_objects::execute_sql;
+use super::forwarding::hold_next_reply;
 use super::idle_databases::{SNAPSHOT_PERIOD, create_catalog, restart_with_empty_cache};
-use super::script::{measure_duration, require_duration};
+use super::script::{measure_duration, require_duration, run_script, wait_for_match};
 use crate::client::{Target, create_request};
-use crate::cluster::Cluster;
-use crate::environment::Method;
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Method, Phase, StoreRequest};
 use crate::executor::random::{self, choose_item};
 use crate::executor::sleep;
 use crate::failure::{Failure, require};
@@ -77,17 +79,69 @@ pub async fn run_reads_of_idle_databases() -> Result<(), Failure> {
         .await
 }
 
-/// The reads of reports hang, and no other request. The successor of a killed node still serves.
+/// The reads of reports hang, and no other request. The successor of a killed node still serves, and adds the report
+/// to its own counts once that arrives.
 pub async fn run_hanging_usage_report() -> Result<(), Failure> {
     let (cluster, names) = create_catalog(2, |_| {}).await?;
     cluster.start_machines(2).await?;
+    let mut expected = list_request_counts(&cluster).await?;
+    for name in [&names[..], &names].concat() {
+        execute_sql(&cluster, &name, "SELECT 1").await?;
+        *expected.entry(name).or_default() += 1;
+    }
     wait_for_report(&cluster).await;
     let owner = cluster.find_owner(0)?;
-    let _held_reads = cluster.hold_requests(1 - owner.index, Method::Get, "usage/");
+    let held_reads = cluster.hold_requests(1 - owner.index, Method::Get, "usage/");
     owner.machine.kill();
     let (result, duration) = measure_duration(execute_sql(&cluster, &names[0], "SELECT 1")).await;
     result?;
-    require_duration("the takeover", duration, Duration::from_secs(5))
+    require_duration("the takeover", duration, Duration::from_secs(5))?;
+    drop(held_reads);
+    sleep(Duration::from_secs(1)).await;
+    execute_sql(&cluster, &names[0], "SELECT 1").await?;
+    *expected.entry(names[0].clone()).or_default() += 2;
+    cluster.start_machines(2).await?;
+    check_request_counts(&cluster, &expected).await
+}
+
+/// No manifest can be written during a drain, which then leaves most of its shards to a takeover.
+pub async fn run_usage_of_incomplete_drain() -> Result<(), Failure> {
+    const SHARD_COUNT: u32 = 128;
+    let mut config = ClusterConfig::new(2, SHARD_COUNT, SHARD_COUNT as usize);
+    config.node.usage_period = Duration::from_secs(3600);
+    run_script(config, async |cluster| {
+        let mut expected = list_request_counts(cluster).await?;
+        for (name, count) in &mut expected {
+            execute_sql(cluster, name, "SELECT 1").await?;
+            *count += 1;
+        }
+        let held_claims =
+            cluster.intercept_store(Phase::Request, Effect::Hold, StoreRequest::is_manifest_write);
+        cluster.machines[1].shut_down().await;
+        drop(held_claims);
+        cluster.start_machines(2).await?;
+        check_request_counts(cluster, &expected).await
+    })
+    .await
+}
+
+/// The reply to a forwarded read is lost, so the owner runs that read twice.
+pub async fn run_usage_of_repeated_read() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 1, 1), async |cluster| {
+        let mut expected = list_request_counts(cluster).await?;
+        let (owner, name) = (cluster.find_owner(0)?, get_database_name(0));
+        let reply = hold_next_reply(cluster, &owner);
+        let body =
+            r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}},{"type":"close"}]}"#;
+        let request = create_request(&name, Operation::Sql(Default::default()), body.into());
+        let read = cluster.send_request(Target::AnyExcept(owner.index), 0, request);
+        let lose_reply = async { wait_for_match(&reply).await.map(|()| reply.discard_messages()) };
+        let (result, loss) = join(read, lose_reply).await;
+        loss.and(result.map_err(|error| error.message.into()))?;
+        expected.values_mut().for_each(|count| *count += 1);
+        check_request_counts(cluster, &expected).await
+    })
+    .await
 }
 
 /// The totals pass through reports, records, manifests and catalog blocks, beside evictions, deletions and new owners.

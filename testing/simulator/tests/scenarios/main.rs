@@ -143,6 +143,37 @@ fn takeover_does_without_a_usage_report_that_hangs() {
 }
 
 #[test]
+fn repeated_read_counts_once() {
+    assert_seeds_pass(Scenario::UsageOfRepeatedRead, 4);
+}
+
+#[test]
+fn killed_node_frees_its_transfers() {
+    assert_seeds_pass(Scenario::TransfersOfKilledNode, 3);
+}
+
+#[test]
+fn abandoned_fetches_delay_no_claim() {
+    assert_seeds_pass(Scenario::TakeoverBesideAbandonedFetches, 2);
+}
+
+#[test]
+fn live_owner_answers_no_revoked_token() {
+    assert_seeds_pass(Scenario::ReadAfterRevocation, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stopped clock extends the reads of a revoked token")]
+fn paused_owner_answers_no_revoked_token() {
+    let failure_count =
+        count_failures(Scenario::ReadAfterRevocationAndPause, 2, "a revoked token has read");
+    assert_eq!(
+        failure_count, 0,
+        "known issue: a stopped clock extends the reads of a revoked token"
+    );
+}
+
+#[test]
 fn usage_totals_stay_exact_through_the_catalog() {
     assert_seeds_pass(Scenario::UsageThroughCatalog, 24);
 }

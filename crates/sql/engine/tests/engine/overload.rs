@@ -83,11 +83,11 @@ fn waiting_writers_run_in_order() {
 }
 
 /// In each 50 ms, three transactions arrive and one ends, which has waited for a page for `page_wait_ms`.
-/// Returns the first refusal, or `None` once 200 wait.
-fn grow_queue(client: &mut Client, page_wait_ms: u64) -> Option<&'static str> {
+/// Returns the first refusal, or `None` once `max_length` wait.
+fn grow_queue(client: &mut Client, page_wait_ms: u64, max_length: usize) -> Option<&'static str> {
     let mut writers = VecDeque::new();
     client.execute("BEGIN IMMEDIATE");
-    while writers.len() < 200 {
+    while writers.len() < max_length {
         writers.extend(
             (0..3).map(|_| client.open_stream().start(build_requests(&["BEGIN IMMEDIATE"]))),
         );
@@ -107,7 +107,7 @@ fn grow_queue(client: &mut Client, page_wait_ms: u64) -> Option<&'static str> {
 #[test]
 fn growing_queue_is_refused() {
     let mut client = Client::with_table();
-    assert_eq!(grow_queue(&mut client, 0), Some("OVERLOADED"));
+    assert_eq!(grow_queue(&mut client, 0, 200), Some("OVERLOADED"));
     client.open_database(2).create_table();
     assert_eq!(client.open_stream().execute(COUNT), "0");
 }
@@ -118,7 +118,7 @@ fn overloaded_node_refuses_new_streams_before_decoding() {
     let mut transaction = client.open_stream();
     transaction.execute("BEGIN");
     *client.platform.scheduling_delay.write() = Duration::from_millis(100);
-    assert_eq!(grow_queue(&mut client, 0), Some("OVERLOADED"));
+    assert_eq!(grow_queue(&mut client, 0, 200), Some("OVERLOADED"));
     // A queue that sheds still accepts two requests.
     let _writers = [(); 2].map(|()| client.open_stream().start(build_requests(&[INSERT])));
     assert_eq!(get_refusal(client.open_stream().try_send(json!("invalid"))), "OVERLOADED");
@@ -130,7 +130,7 @@ fn overloaded_node_refuses_new_streams_before_decoding() {
 fn is_large_continuation_shed(build_body: fn(&Value, &Value) -> String) -> bool {
     let mut client = Client::with_table();
     *client.platform.scheduling_delay.write() = Duration::from_millis(100);
-    assert_eq!(grow_queue(&mut client, 0), Some("OVERLOADED"));
+    assert_eq!(grow_queue(&mut client, 0, 200), Some("OVERLOADED"));
     let mut transaction = client.open_database(2);
     transaction.execute("BEGIN");
     let requests = build_requests(&[&format!("SELECT length('{}')", "x".repeat(40_000))]);
@@ -166,7 +166,15 @@ fn large_request_that_ends_with_its_baton_is_not_shed() {
 
 #[test]
 fn queue_that_grows_behind_page_fetches_is_not_refused() {
-    assert_eq!(grow_queue(&mut Client::with_table(), 45), None);
+    assert_eq!(grow_queue(&mut Client::with_table(), 45, 200), None);
+}
+
+/// Its last request would wait for 30 s.
+#[test]
+#[should_panic(expected = "known issue: page waits disable shedding")]
+fn queue_that_keeps_growing_behind_page_fetches_is_refused() {
+    let refusal = grow_queue(&mut Client::with_table(), 50, 600);
+    assert_eq!(refusal, Some("OVERLOADED"), "known issue: page waits disable shedding");
 }
 
 fn start_query(client: &Client) -> BoxFuture<'static, Result<Response, SqlError>> {

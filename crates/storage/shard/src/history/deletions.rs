@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use flotilla_format::{
-    Change, DatabaseName, DeletionEvent, HistoryRef, Manifest, Receipt, Sequence, StepLocation,
+    Change, ContinuedTotals, DatabaseMetadata, DatabaseName, DeletionEvent, HistoryRef, Manifest,
+    Receipt, Sequence, StepLocation,
 };
 use flotilla_store::ObjectError;
 use futures::{StreamExt, stream};
@@ -140,9 +141,11 @@ impl Shard {
             return Err(ShardError::Stopped);
         }
         let (id, created_at_ms) = (metadata.id.get_successor(), metadata.created_at_ms);
-        let change = Change::Undelete { settings, created_at_ms, page_size, page_count, layers };
+        let DatabaseMetadata { written_bytes, usage, .. } = *metadata;
+        let totals = ContinuedTotals { transaction_id: event.transaction_id, written_bytes, usage };
+        let change =
+            Change::Undelete { settings, created_at_ms, page_size, page_count, layers, totals };
         self.log_change(&mut state, name, id, change, receipt);
-        self.log_change(&mut state, name, id, Change::Usage { totals: metadata.usage }, None);
         Ok(state.get_database(name, id)?.get_view())
     }
 }
