@@ -4,7 +4,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_node::{
-    Credential, Node, NodeConfig, NodeError, NodeServices, Operation, Reply, Request, open_cluster,
+    BackupOptions, Credential, Node, NodeConfig, NodeError, NodeServices, Operation, Reply, Request, open_backup, open_cluster,
 };
 use flotilla_pages::NoCacheDevice;
 use flotilla_peer::{Lane, Message, Transport, TransportError};
@@ -25,11 +25,12 @@ impl Transport for RefusingTransport {
 /// Starts the only node of a new cluster. It runs until `runtime` is cancelled.
 pub async fn start_node(runtime: &Runtime) -> Arc<Node> {
     let store = MemoryStore::create_backends([]);
+    let retention = NodeConfig::new(String::new()).history_retention;
     let services = NodeServices {
         log_buckets: None,
-        archive: None,
         runtime: runtime.clone(),
         cluster: open_cluster(runtime, &store, 2).await.unwrap(),
+        backup: open_backup(runtime, &store, BackupOptions::new(retention)).await.unwrap(),
         store,
         transport: Arc::new(RefusingTransport),
         cache_device: Arc::new(NoCacheDevice),

@@ -13,4 +13,6 @@ The manual stated it as a limit, and a model's audit listed it as a defect. A sm
 The marks are in the manifest, so they survive moves. A merge that was running at the deletion can still store a layer of that database, so its manifest marks packs again.
 Databases that were deleted before the upgrade, or in the records that a recovery replays, are purged only with their shard's next deletion.
 
+**Twin.** After a takeover, an idle shard deleted its sweep's packs as soon as its last step had expired. Those included the step itself, so its expiry could not read which other packs to delete. Two of eight seeds showed it. The steps now go first.
+
 **Test and cost.** The scenario `deleted-pages-in-idle-shard`, which searches all objects for the rows, and failed without the fix. A shard with deletions uploads up to 6.4 KB/s more, or its packs with garbage once a week.

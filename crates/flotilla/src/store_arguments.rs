@@ -28,7 +28,7 @@ fn read_endpoint() -> Option<String> {
 }
 
 /// The options that name a cluster's stores.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct StoreArguments {
     /// Location of the cluster. The parameters ?endpoint=URL&region=NAME override the environment
     #[arg(long, value_name = "s3://BUCKET/PREFIX")]

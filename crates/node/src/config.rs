@@ -28,8 +28,10 @@ pub struct NodeConfig {
     pub usage_period: Duration,
     /// The longest time until a commit is in a snapshot.
     pub snapshot_period: Duration,
-    /// How long the earlier states of a database can be restored. Zero keeps none.
+    /// The retention of a new cluster whose first node is given none. Nodes follow the cluster's `BackupPolicy`.
     pub history_retention: Duration,
+    /// How long an expired state stays, for the restores and recoveries in progress.
+    pub expiry_grace_period: Duration,
     /// The limit on log records and changed pages that are not in snapshots.
     pub max_backlog_bytes: u64,
     /// The limit on the responses that one database keeps for `Idempotency-Key`.
@@ -63,6 +65,7 @@ impl NodeConfig {
             usage_period: Duration::from_secs(5),
             snapshot_period: Duration::from_secs(40),
             history_retention: Duration::from_secs(24 * 3600),
+            expiry_grace_period: Duration::from_secs(60),
             max_backlog_bytes: 768 << 20,
             max_receipt_bytes: 4 << 30,
             catalog_block_bytes: 8 << 10,

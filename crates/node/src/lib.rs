@@ -2,6 +2,7 @@
 
 mod activity;
 mod api;
+mod backup;
 mod bootstrap;
 mod cluster_secret;
 mod config;
@@ -25,6 +26,7 @@ mod warnings;
 
 pub use activity::ClusterActivity;
 pub use api::*;
+pub use backup::{Backup, BackupOptions, open_backup};
 pub use bootstrap::{StartError, describe_newer_object, find_newer_object, open_cluster};
 pub use cluster_secret::{NodeKeys, unlock_cluster};
 pub use config::NodeConfig;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flotilla_format::IncarnationId;
@@ -11,12 +12,12 @@ use flotilla_format::keys::{
 use flotilla_log::{LogExpiry, copy_blobs_to_main_bucket};
 use flotilla_shard::collect_sealed_log;
 use flotilla_store::read_registry;
+use futures::{StreamExt, stream};
 
 use crate::Node;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
-/// Expired segments are deleted after at most this part of the retention, or after a snapshot period.
-const EXPIRY_DIVISOR: u32 = 128;
+const MAX_CONCURRENT_LOG_COPIES: usize = 4;
 
 impl Node {
     /// Each log is deleted twice, a snapshot period apart, which also removes what requests that were
@@ -37,7 +38,7 @@ impl Node {
                     store,
                     self.incarnation,
                     target,
-                    self.context.config.has_history(),
+                    self.context.get_backup_policy().has_history(),
                 )
                 .await
                 {
@@ -75,11 +76,16 @@ impl Node {
             self.runtime.sleep_with_jitter(self.config.snapshot_period / 2).await;
             let targets = self.list_log_histories().await;
             finished_targets.retain(|target| targets.contains(target));
-            for target in targets {
-                if finished_targets.contains(&target) {
-                    continue;
-                }
-                match copy_blobs_to_main_bucket(store, target).await {
+            // A log that waits for a dead bucket must not delay those whose blobs are in danger.
+            let open_targets = Vec::from_iter(
+                targets.into_iter().filter(|target| !finished_targets.contains(target)),
+            );
+            let copies = stream::iter(open_targets).map(|target| async move {
+                (target, copy_blobs_to_main_bucket(store, target).await)
+            });
+            let mut copies = copies.buffer_unordered(MAX_CONCURRENT_LOG_COPIES);
+            while let Some((target, result)) = copies.next().await {
+                match result {
                     Ok(is_finished) => finished_targets.extend(is_finished.then_some(target)),
                     Err(error) => {
                         tracing::error!(%target, %error, "cannot copy the blobs of a log")
@@ -90,24 +96,28 @@ impl Node {
     }
 
     pub(crate) async fn expire_log_histories(self: Arc<Self>) {
-        let (store, config) = (&self.context.checkpoint_store, &self.context.config);
-        let mut expiries = BTreeMap::<IncarnationId, LogExpiry>::new();
-        self.runtime.sleep_with_jitter(config.snapshot_period).await;
+        let (store, period) = (&self.context.checkpoint_store, self.config.snapshot_period);
+        let (mut expiries, mut last_horizon_ms) = (BTreeMap::<IncarnationId, LogExpiry>::new(), 0);
         loop {
+            self.runtime.sleep_with_jitter(period).await;
+            let policy = self.context.get_backup_policy();
+            let horizon_ms = policy.horizon_ms;
+            if std::mem::replace(&mut last_horizon_ms, horizon_ms) == horizon_ms
+                && policy.has_history()
+            {
+                continue;
+            }
             let mut previous_expiries = std::mem::take(&mut expiries);
-            for target in self.list_log_histories().await {
+            let targets = self.list_log_histories().await;
+            self.backup.has_log_histories.store(!targets.is_empty(), Ordering::Relaxed);
+            for target in targets {
                 let expiry = expiries
                     .entry(target)
                     .or_insert(previous_expiries.remove(&target).unwrap_or_default());
-                let expiry_time_ms = config.compute_expiry_time_ms(self.context.get_unix_time_ms());
-                if let Err(error) =
-                    expiry.delete_expired_objects(store, target, expiry_time_ms).await
-                {
+                if let Err(error) = expiry.delete_expired_objects(store, target, horizon_ms).await {
                     tracing::error!(%target, %error, "cannot delete the expired segments of a log");
                 }
             }
-            let interval = config.snapshot_period.max(config.history_retention / EXPIRY_DIVISOR);
-            self.runtime.sleep_with_jitter(interval).await;
         }
     }
 

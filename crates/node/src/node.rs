@@ -8,11 +8,11 @@ use flotilla_log::{Log, LogConfig};
 use flotilla_pages::{CacheConfig, CacheDevice, PageStore};
 use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_shard::archive::Archiver;
 use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
 use flotilla_store::{LogBuckets, Store, StoreBackends, TrafficClass};
 use parking_lot::Mutex;
 
+use crate::backup::{ActiveArchive, Backup};
 use crate::execution::Executor;
 use crate::generation::renew_generation;
 use crate::ownership::{Balancer, Ownership};
@@ -27,7 +27,7 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct NodeServices {
     pub runtime: Runtime,
     pub store: StoreBackends,
-    pub archive: Option<StoreBackends>,
+    pub backup: Arc<Backup>,
     pub log_buckets: Option<Arc<LogBuckets>>,
     pub transport: Arc<dyn Transport>,
     pub cache_device: Arc<dyn CacheDevice>,
@@ -44,7 +44,8 @@ pub struct Node {
     pub(crate) context: Arc<ShardContext>,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) shards: Arc<OwnedShards>,
-    pub(crate) archiver: Option<Arc<Archiver>>,
+    pub(crate) backup: Arc<Backup>,
+    pub(crate) archive: Mutex<Option<ActiveArchive>>,
     pub(crate) engine: Arc<Engine>,
     pub(crate) ownership: Ownership,
     pub(crate) balancer: Arc<Balancer>,
@@ -61,14 +62,14 @@ impl Node {
         let runtime = services.runtime.create_child();
         let store =
             Store::new(runtime.clone(), &services.store).with_log_buckets(services.log_buckets);
+        let backup_policy = services.backup.get_policy();
         let log_config = LogConfig {
             peer_address: config.peer_address.clone(),
             batch_interval: config.batch_interval,
             eager_repeat_count: config.eager_repeat_count,
             read_lease: config.read_lease,
             segment_period: config.segment_period,
-            has_archive: services.archive.is_some(),
-            has_history: !config.history_retention.is_zero(),
+            has_history: backup_policy.has_history(),
             max_unsegmented_bytes: config.max_backlog_bytes / 6,
         };
         let log = Log::start(&store, log_config).await;
@@ -80,7 +81,6 @@ impl Node {
         let NodeConfig { snapshot_period, max_backlog_bytes, max_receipt_bytes, .. } = config;
         let shard_config = ShardConfig {
             snapshot_period,
-            history_retention: config.history_retention,
             max_backlog_bytes,
             max_receipt_bytes,
             catalog_block_bytes: config.catalog_block_bytes,
@@ -89,7 +89,8 @@ impl Node {
         };
         runtime.spawn(Pool::Background, renew_generation(store.clone(), log.clone()));
         let sealing_store = store.with_runtime(services.runtime).with_class(TrafficClass::Recovery);
-        let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
+        let context =
+            ShardContext::new(log.clone(), page_store, store.clone(), shard_config, backup_policy);
         let cluster_services = ClusterServices {
             min_shedding_load: config.base_load / 100,
             profile: MemberProfile {
@@ -109,16 +110,6 @@ impl Node {
             Pool::Foreground,
             shards.clone().store_usage_periodically(context.clone(), config.usage_period),
         );
-        let archiver = services.archive.map(|backends| {
-            let archive = Store::new(runtime.clone(), &backends);
-            Archiver::start(
-                context.clone(),
-                shards.clone(),
-                archive,
-                config.segment_period,
-                &config.peer_address,
-            )
-        });
         let engine = Engine::start(runtime.clone(), config.get_engine_config());
         let executor = Executor::new(context.clone(), engine.clone(), &config);
         let router =
@@ -130,7 +121,8 @@ impl Node {
             shard_count,
             cluster,
             shards,
-            archiver,
+            backup: services.backup,
+            archive: Mutex::default(),
             engine,
             balancer,
             executor,
@@ -142,11 +134,13 @@ impl Node {
             warning_monitor: Mutex::default(),
             this: this.clone(),
         });
+        node.apply_backup_policy();
+        runtime.spawn(Pool::Background, node.clone().follow_backup_policy());
         runtime.spawn(Pool::Foreground, node.clone().watch_orphans());
         runtime.spawn(Pool::Foreground, node.balancer.clone().shed_shards(node.clone()));
         runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
         runtime.spawn(Pool::Background, node.clone().expire_log_histories());
-        if node.context.config.has_history() && node.context.store.get_log_buckets().is_some() {
+        if node.context.store.get_log_buckets().is_some() {
             runtime.spawn(Pool::Background, node.clone().copy_blobs_of_retired_buckets());
         }
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());

@@ -46,7 +46,7 @@ impl Node {
             self.context.store.get_log_buckets().map(|known| known.list_current_buckets());
         let has_failed_log_bucket =
             log_buckets.iter().flatten().any(|bucket| bucket.get_state() != LogBucketState::Up);
-        let archive_lag = self.archiver.as_ref().map(|archiver| archiver.get_lag());
+        let archive_lag = self.get_archive_lag();
         archive_lag.inspect(|lag| metrics::gauge!("flotilla_archive_lag_seconds").set(*lag));
         let previous_causes = std::mem::take(&mut monitor.causes);
         for (cause, is_active) in [

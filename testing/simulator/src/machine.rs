@@ -18,11 +18,15 @@ use crate::statistics::count_event;
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
+type BackupOptionsChange = Box<dyn Fn(&mut flotilla_node::BackupOptions)>;
+
 pub struct Machine {
     pub index: usize,
     pub disk: Arc<Disk>,
     /// Applies from the next start of an incarnation.
     pub config: RefCell<NodeConfig>,
+    /// Applies from the next start of a process.
+    pub change_backup_options: RefCell<BackupOptionsChange>,
     shard_count: u32,
     store: Arc<Store>,
     network: Arc<Network>,
@@ -58,7 +62,18 @@ impl Machine {
     ) -> Self {
         let config = NodeConfig { peer_address: Network::format_address(index), ..config }.into();
         let (disk, process, killed_platforms) = Default::default();
-        Self { index, disk, config, shard_count, store, network, process, killed_platforms }
+        let change_backup_options = RefCell::<BackupOptionsChange>::new(Box::new(|_| ()));
+        Self {
+            index,
+            disk,
+            config,
+            change_backup_options,
+            shard_count,
+            store,
+            network,
+            process,
+            killed_platforms,
+        }
     }
 
     pub fn get_process(&self) -> Option<Rc<NodeProcess>> {
@@ -167,8 +182,14 @@ impl Machine {
             let log_buckets = open_log_buckets(&process.runtime, &store, settings, options).await?;
             Ok::<_, StartError>((cluster, Some(log_buckets)))
         };
-        let (cluster, log_buckets) = loop {
-            match open_store().await {
+        let open_backup = async |opened| {
+            let retention = self.config.borrow().history_retention;
+            let mut options = self.store.create_backup_options(self.index, process.id, retention);
+            self.change_backup_options.borrow()(&mut options);
+            Ok((opened, flotilla_node::open_backup(&process.runtime, &store, options).await?))
+        };
+        let ((cluster, log_buckets), backup) = loop {
+            match futures::TryFutureExt::and_then(open_store(), &open_backup).await {
                 Ok(opened) => break opened,
                 Err(error) => tracing::warn!("cannot open the cluster: {error}"),
             }
@@ -178,7 +199,7 @@ impl Machine {
         let services = NodeServices {
             runtime: process.runtime.clone(),
             store,
-            archive: self.store.connect_archive(self.index, process.id),
+            backup,
             log_buckets,
             transport: self.network.connect(self.index, process.id),
             cache_device: self.disk.clone(),

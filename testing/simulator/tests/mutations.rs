@@ -122,6 +122,10 @@ define_mutation_tests! {
         EndReplayAtStepTime in RestoresDuringLargeSnapshots violates P1Durability,
     ignoring_reversed_times_is_caught:
         IgnoreTimeReversals in RestoresAfterWrongClock violates P1Durability,
+    adopting_any_backup_options_is_caught:
+        AdoptAnyBackupOptions in DifferingBackupOptions violates P1Durability,
+    expiring_by_one_clock_is_caught:
+        ExpireByOwnClock in ExpiryWithWrongClock violates P1Durability,
     archiving_a_base_without_its_packs_is_caught:
         ArchiveBaseWithoutPacks in ArchiveUnderFaults violates P1Durability,
     expiring_archived_packs_early_is_caught:

@@ -99,6 +99,11 @@ impl Node {
 
     /// Starts the process of a stopped node, without waiting for its health check.
     pub async fn start(&self, cache_state: CacheState) -> Result<()> {
+        self.start_with_flags(cache_state, &[]).await
+    }
+
+    /// Like `start`, with further `flags` for this process only.
+    pub async fn start_with_flags(&self, cache_state: CacheState, flags: &[&str]) -> Result<()> {
         ensure!(!self.is_started(), "node {} is already started", self.index);
         if cache_state == CacheState::Deleted {
             self.delete_cache()?;
@@ -109,6 +114,7 @@ impl Node {
             *self.proxy.lock() = Some(wait_until("the proxy port is free", start_proxy).await?);
         }
         let mut command = copy_command(&self.command, Command::new(self.command.get_program()));
+        command.args(flags);
         let log_stores = self.log_stores.lock().clone();
         if !log_stores.is_empty() {
             command.args(["--zone", &format_zone_name(self.index)]);

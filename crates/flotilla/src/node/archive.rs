@@ -1,41 +1,33 @@
-//! The checks of `--archive` at a node's start.
+//! The options `--archive` and `--history-retention`, as far as they need no store request.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_runtime::{Pool, Runtime};
-use flotilla_shard::archive::check_timeline;
-use flotilla_store::{Store, StoreBackends, StoreUrl};
+use flotilla_node::{BackupOptions, NodeConfig};
+use flotilla_store::StoreUrl;
 
 use super::NodeArguments;
 
-/// A node starts also while its archive is down, and then repeats the check before its first write to it.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
-
-pub fn connect_archive(arguments: &NodeArguments) -> Result<Option<StoreBackends>> {
-    let Some(text) = &arguments.archive else { return Ok(None) };
-    let url: StoreUrl = text.parse().context("cannot use --archive")?;
-    ensure!(
-        url != arguments.stores.store.parse()?,
-        "--archive must not be --store, whose loss it is to survive"
-    );
-    arguments.stores.connect_archive(text).context("cannot use --archive").map(Some)
-}
-
-pub async fn check_archive(
-    runtime: &Runtime,
-    store: &StoreBackends,
-    archive: Option<&StoreBackends>,
-) -> Result<()> {
-    let Some(archive) = archive else { return Ok(()) };
-    let [store, archive] = [store, archive].map(|backends| Store::new(runtime.clone(), backends));
-    let check = runtime
-        .run_until_dropped(Pool::Background, async move { check_timeline(&store, &archive).await });
-    let Some(result) = runtime.run_with_timeout(CHECK_TIMEOUT, check).await else {
-        tracing::warn!(
-            "--archive does not answer, or refuses these credentials; the node starts without it and retries"
-        );
-        return Ok(());
+pub fn create_backup_options(arguments: &NodeArguments) -> Result<BackupOptions> {
+    let stores = arguments.stores.clone();
+    let connect_archive = move |url: &StoreUrl| {
+        stores.connect_archive(&url.to_string()).map_err(|error| format!("{error:#}"))
     };
-    result.context("cannot use --archive")
+    let archive_url = arguments.archive.as_deref().map(str::parse::<StoreUrl>).transpose();
+    let archive_url = archive_url.context("cannot use --archive")?;
+    if let Some(url) = &archive_url {
+        ensure!(
+            *url != arguments.stores.store.parse()?,
+            "--archive must not be --store, whose loss it is to survive"
+        );
+        connect_archive(url).map_err(anyhow::Error::msg).context("cannot use --archive")?;
+    }
+    Ok(BackupOptions {
+        retention: arguments.history_retention.map(Into::into),
+        default_retention: NodeConfig::new(String::new()).history_retention,
+        allows_shorter_retention: arguments.change_history_retention,
+        archive_url,
+        allows_other_archive: arguments.change_archive,
+        connect_archive: Arc::new(connect_archive),
+    })
 }

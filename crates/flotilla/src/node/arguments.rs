@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use flotilla_budget::{MemoryOptions, MemoryPlan, get_memory_plan};
-use flotilla_format::DEFAULT_SHARD_COUNT;
+use flotilla_format::{DEFAULT_SHARD_COUNT, MAX_HISTORY_RETENTION};
 use flotilla_node::NodeConfig;
 use humantime::Duration as DurationText;
 use reqwest::Url;
@@ -36,12 +36,25 @@ pub struct NodeArguments {
     pub stores: StoreArguments,
 
     /// A second store, with the parameters of --store, that gets every change within seconds; `flotilla restore`
-    /// rebuilds the cluster from it. Give all nodes the same one
+    /// rebuilds the cluster from it. It must be the cluster's
     // It gains the survival of the main bucket's loss, with at most 10 s of commits. It is off because it needs a second
     // bucket, which no default can name, and uploads and stores everything once more. Turn it on for all data that
     // must outlive one bucket, account or region. `journal/archive.md` has the design and its measurements.
     #[arg(long, value_name = "s3://BUCKET/PREFIX", help_heading = "History")]
     pub archive: Option<String>,
+
+    /// Make this node's --archive, or its absence, the cluster's. Running nodes follow
+    #[arg(long, help_heading = "History")]
+    pub change_archive: bool,
+
+    /// How long the earlier states of a database, and deleted databases, can be restored; 0s keeps none. It
+    /// becomes the retention of the whole cluster [default: the cluster's, or 24h in a new one]
+    #[arg(long, value_name = "DURATION", value_parser = parse_retention, help_heading = "History")]
+    pub history_retention: Option<DurationText>,
+
+    /// Accept a --history-retention below the cluster's, which deletes the older history of all databases
+    #[arg(long, requires = "history_retention", help_heading = "History")]
+    pub change_history_retention: bool,
 
     /// Zone of this node. It reads logs from the --log-store of that zone first
     #[arg(long, value_name = "NAME", value_parser = parse_zone)]
@@ -191,12 +204,6 @@ pub struct TuningArguments {
     #[arg(default_value_t = get_defaults().engine.idle_timeout.into())]
     stream_idle_timeout: DurationText,
 
-    /// How long the earlier states of a database, and deleted databases, can be restored; 0s keeps none.
-    /// Give all nodes the same value
-    #[arg(long, value_name = "DURATION", value_parser = parse_retention, help_heading = "History")]
-    #[arg(default_value_t = get_defaults().history_retention.into())]
-    history_retention: DurationText,
-
     /// Limit on the resident size, from which the sizes of all memory pools follow; at least 2GB [default: 4GB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -249,7 +256,6 @@ impl TuningArguments {
             segment_period: self.segment_period.into(),
             usage_period: self.usage_period.into(),
             snapshot_period: self.snapshot_period.into(),
-            history_retention: self.history_retention.into(),
             request_timeout: self.request_timeout.into(),
             max_backlog_bytes: get_memory_plan().backlog_bytes,
             memory_cache_bytes: get_memory_plan().page_cache_bytes,
@@ -271,7 +277,7 @@ fn parse_duration(text: &str) -> Result<DurationText> {
 
 fn parse_retention(text: &str) -> Result<DurationText> {
     let duration: DurationText = text.parse()?;
-    ensure!(*duration <= Duration::from_secs(90 * 86_400), "expected a duration of at most 90d");
+    ensure!(*duration <= MAX_HISTORY_RETENTION, "expected a duration of at most 90d");
     Ok(duration)
 }
 

@@ -102,7 +102,7 @@ async fn serve_node(
     let descriptor_limit = reserve_descriptors();
     let exporter = MetricsExporter::install(runtime)?;
     let (store, mut log_settings) = arguments.stores.connect_stores()?;
-    let archive = archive::connect_archive(arguments)?;
+    let backup_options = archive::create_backup_options(arguments)?;
     crate::store_arguments::check_log_stores(&log_settings.urls)?;
     let log_options = LogBucketOptions {
         allows_any_change: arguments.change_log_stores,
@@ -143,7 +143,10 @@ async fn serve_node(
     let Some(log_buckets) = drain_request.run_until_cancelled(opening).await.transpose()? else {
         return Ok(());
     };
-    archive::check_archive(runtime, &store, archive.as_ref()).await?;
+    let opening = flotilla_node::open_backup(runtime, &store, backup_options);
+    let Some(backup) = drain_request.run_until_cancelled(opening).await.transpose()? else {
+        return Ok(());
+    };
     let mut authenticator =
         Authenticator::new(secrets.admin_tokens, &secrets.token_secrets, &cluster, external_keys);
     authenticator.read_only_admin_token = secrets.read_only_admin_token;
@@ -185,7 +188,7 @@ async fn serve_node(
         services: NodeServices {
             runtime: runtime.clone(),
             store,
-            archive,
+            backup,
             log_buckets: Some(log_buckets),
             transport: transport.clone(),
             cache_device: Arc::new(cache_device::CacheFile::new(cache_file)?),

@@ -2,6 +2,7 @@
 
 mod admin;
 mod archive;
+mod backup_policy;
 mod bucket;
 mod bucket_beside_writes;
 mod check;

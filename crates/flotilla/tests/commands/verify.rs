@@ -109,9 +109,21 @@ async fn verify_finds_damage_of_objects_that_only_the_history_needs() {
     };
     wait_until("the first log is collected", is_collected).await.unwrap();
     fixture.kill_node().await;
+    // A step ends its pack, and every `verify` reads it.
+    let flip_step = |bytes: &mut Vec<u8>| {
+        if let Some(offset) = bytes.windows(8).position(|kind| kind == b"FLOTSTEP") {
+            bytes[offset + 20] ^= 1;
+        }
+    };
+    fixture.overwrite_objects(&old_keys[2], flip_step).await;
+    fixture.expect_problem(&old_keys[2]).await;
+    fixture.overwrite_objects(&old_keys[2], flip_step).await;
     for keys in old_keys {
         // A hedged upload can leave a copy that nothing needs, so each object of the kind is damaged.
-        let flip_byte = |bytes: &mut Vec<u8>| bytes[20] ^= 1;
+        let flip_byte = |bytes: &mut Vec<u8>| {
+            let is_step = bytes.starts_with(b"FLOTSTEP");
+            bytes[20] ^= u8::from(!is_step);
+        };
         fixture.overwrite_objects(&keys, flip_byte).await;
         harness.run_command("verify --store STORE").await.expect_success();
         let output = harness.run_command(command).await.expect_failure(4, "is damaged");

@@ -98,6 +98,10 @@ pub enum Mutation {
     EndReplayAtStepTime,
     /// An earlier state is returned although the times of its database's commits run backwards across its time.
     IgnoreTimeReversals,
+    /// A starting node's retention and archive become the cluster's, without an explicit option.
+    AdoptAnyBackupOptions,
+    /// A node advances the horizon by its own wall clock alone.
+    ExpireByOwnClock,
     /// An archived base names packs that were not copied.
     ArchiveBaseWithoutPacks,
     /// The archive deletes a pack once its last base does without it.

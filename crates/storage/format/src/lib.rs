@@ -1,6 +1,7 @@
 //! The formats of all stored objects. This crate's README describes them.
 
 pub mod archive;
+mod backup_policy;
 mod catalog;
 mod compression;
 mod counters;
@@ -24,6 +25,7 @@ mod v1;
 mod v2;
 mod validation;
 
+pub use backup_policy::{BackupPolicy, MAX_HISTORY_RETENTION};
 pub use catalog::{Catalog, CatalogBlock, CatalogBlockRef};
 pub use counters::{Epoch, Lsn, Sequence, Slot};
 pub use diff::PageDiff;

@@ -577,6 +577,16 @@ fn create_manifest_with_purge_and_revocation() -> Manifest {
     Manifest { token_revocation, packs_to_purge: [(PACK, 70)].into(), ..create_manifest() }
 }
 
+fn create_backup_policy() -> BackupPolicy {
+    BackupPolicy {
+        version: 3,
+        retention_ms: Some(86_400_000),
+        start_time_ms: 20,
+        horizon_ms: 30,
+        archive_url: Some("s3://archive/a?region=b".to_owned()),
+    }
+}
+
 fn create_manifest_with_time_reversal() -> Manifest {
     let mut manifest = create_history().0;
     manifest.history.time_reversals.add_record(Sequence(8), 35, 45);
@@ -608,6 +618,7 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     check_golden_file("manifest-with-history", 4, manifest);
     check_golden_file("manifest-with-time-reversal", 5, create_manifest_with_time_reversal());
     check_golden_file("manifest-with-purge", 5, create_manifest_with_purge_and_revocation());
+    check_golden_file("backup-policy", 5, create_backup_policy());
     check_golden_file("history-step", 4, step);
     let mut history = LogHistory::default();
     history.0.push_reference(50, 0xbeef);
@@ -666,6 +677,7 @@ proptest! {
         prop_assert!(check_object(manifest, offset, byte) && check_object(step, offset, byte));
         prop_assert!(check_object(create_manifest_with_time_reversal(), offset, byte));
         prop_assert!(check_object(create_manifest_with_purge_and_revocation(), offset, byte));
+        prop_assert!(check_object(create_backup_policy(), offset, byte));
         prop_assert!(check_object(create_usage_report(), offset, byte));
         let (chunk, progress, problems) = create_archive_objects();
         prop_assert!(check_object(chunk, offset, byte) && check_object(progress, offset, byte));

@@ -54,7 +54,6 @@ async fn read_log_thread_time(runtime: &Runtime) -> Duration {
 
 async fn measure_log(runtime: Runtime, rate: u32, endpoints: &[String]) {
     let config = LogConfig {
-        has_archive: false,
         peer_address: String::new(),
         batch_interval: Duration::from_millis(3),
         eager_repeat_count: 0,

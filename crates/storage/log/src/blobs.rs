@@ -48,7 +48,7 @@ impl Log {
 
     /// Leaves `blob` to the sweep for orphans, or with a history to the expiry of the next segments.
     pub fn discard_blob(&self, blob: BlobRef) {
-        if self.config.has_history {
+        if self.has_history() {
             self.retention.lock().discarded_blobs.push(blob);
         }
         self.state.lock().live_blob_ids.remove(&blob.id);

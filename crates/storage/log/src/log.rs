@@ -28,10 +28,8 @@ pub struct LogConfig {
     pub segment_period: Duration,
     /// The limit on entries that are not in segments, all of which a sealer must read.
     pub max_unsegmented_bytes: u64,
-    /// Whether segments have every entry, and retire to the log's history instead of being deleted.
+    /// Until `Log::set_has_history`.
     pub has_history: bool,
-    /// Whether each segment period keeps its entries for `Log::take_buffered_entries`.
-    pub has_archive: bool,
 }
 
 pub(crate) struct LogState {
@@ -64,6 +62,7 @@ pub struct Log {
     pub(crate) runtime: Runtime,
     pub(crate) incarnation: IncarnationId,
     pub(crate) config: LogConfig,
+    pub(crate) has_history: std::sync::atomic::AtomicBool,
     /// The main bucket.
     pub(crate) log_store: Store,
     /// Those of the slots, with `TrafficClass::Log`.
@@ -120,6 +119,7 @@ impl Log {
             }),
             runtime: runtime.clone(),
             incarnation,
+            has_history: config.has_history.into(),
             config,
             log_store,
             buckets,

@@ -214,15 +214,22 @@ impl Log {
             archive_buffer.add_entries(new_entries);
             (entries, durable_lsn, first_slot)
         };
+        // It is read after the entries were taken, and holds for the whole publication.
+        let has_history = self.has_history();
         let size: usize = entries.iter().map(LogEntry::get_size).sum();
         let lsns = record.value.segmented_lsn + 1..=segmented_lsn;
-        let upload = OptionFuture::from((size > 0).then(|| self.write_group(store, lsns, entries)));
+        let upload = OptionFuture::from(
+            (size > 0).then(|| self.write_group(store, lsns, entries, has_history)),
+        );
         let (new_group, mut dropped_groups) =
-            join(upload, self.retire_groups(store, published)).await;
+            join(upload, self.retire_groups(store, published, has_history)).await;
         let groups = &mut published.groups;
         groups.extend(new_group);
-        if !self.config.has_history {
-            dropped_groups.extend(groups.extract_if(.., |group| self.is_checkpointed(&group.lsns)));
+        // If the history has begun during the upload, it needs the groups that have been checkpointed since.
+        let is_checkpointed =
+            |group: &mut SegmentGroup| self.is_checkpointed(&group.lsns) && !self.has_history();
+        if !has_history {
+            dropped_groups.extend(groups.extract_if(.., is_checkpointed));
         }
         if size == 0 && dropped_groups.is_empty() {
             return true;
@@ -241,7 +248,7 @@ impl Log {
             Ok(SwapOutcome::Superseded(_)) | Err(_) => return false,
         }
         self.unsegmented_bytes.fetch_sub(size as u64, Ordering::Relaxed);
-        self.forget_groups(store, dropped_groups);
+        self.forget_groups(store, dropped_groups, has_history);
         true
     }
 
@@ -250,8 +257,9 @@ impl Log {
         &self,
         store: &Store,
         published: &mut PublishedSegments,
+        has_history: bool,
     ) -> Vec<SegmentGroup> {
-        if !self.config.has_history || !self.is_removal_due(published) {
+        if !has_history || !self.is_removal_due(published) {
             return Vec::new();
         }
         published.next_removal_time =
@@ -271,7 +279,7 @@ impl Log {
     }
 
     /// Call it once no stored node record, and no write in flight, refers to `groups`.
-    fn forget_groups(&self, store: &Store, groups: Vec<SegmentGroup>) {
+    fn forget_groups(&self, store: &Store, groups: Vec<SegmentGroup>, has_history: bool) {
         let (mut keys, mut blob_keys) = (Vec::new(), Vec::new());
         for SegmentGroup { segments, blobs, .. } in groups {
             for segment in segments {
@@ -283,7 +291,7 @@ impl Log {
                 self.state.lock().live_blob_ids.remove(&blob.id);
             }
         }
-        if !self.config.has_history {
+        if !has_history {
             store.enqueue_deletion(keys);
             self.buckets.clone().into_blob_buckets().enqueue_deletion(blob_keys);
         }
@@ -294,6 +302,7 @@ impl Log {
         store: &Store,
         lsns: RangeInclusive<Lsn>,
         mut entries: Vec<LogEntry>,
+        has_history: bool,
     ) -> SegmentGroup {
         let get_blob = |entry: &LogEntry| match entry.payload {
             Payload::Blob(blob) => Some(blob),
@@ -302,7 +311,7 @@ impl Log {
         let blobs = entries.iter().filter_map(get_blob).collect();
         let last_sequences = entries.iter().map(|entry| (entry.shard, entry.sequence)).collect();
         if self.is_checkpointed(&lsns)
-            && (!self.config.has_history || is_mutated(Mutation::OmitCheckpointedRecords))
+            && (!has_history || is_mutated(Mutation::OmitCheckpointedRecords))
         {
             entries.clear();
         }

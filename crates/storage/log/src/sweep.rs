@@ -38,7 +38,7 @@ impl Log {
             let mut slots = list_bucket_slots(store, self.incarnation, start_slot).await;
             // With a history, these listings would grow with it, and no upload outlasts the retention.
             let (mut segments, mut blobs) = (Vec::new(), Vec::new());
-            if !self.config.has_history {
+            if !self.has_history() {
                 if bucket.is_none() {
                     segments = store.list(&format_segment_prefix(self.incarnation)).await;
                 }
@@ -58,6 +58,8 @@ impl Log {
             let mut keys = select_keys(segments, |id| !retention.segment_ids.contains(&id));
             drop(retention);
             keys.extend(select_keys(blobs, |id| !self.state.lock().live_blob_ids.contains(&id)));
+            // If the history has begun since the listing, these may have retired to it.
+            keys.retain(|_| !self.has_history());
             keys.extend(slots.into_values().map(|entry| entry.key));
             store.enqueue_deletion(keys);
         }

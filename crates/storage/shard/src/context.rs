@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use flotilla_budget::{Demand, WriteBudget};
-use flotilla_format::{IncarnationId, Sequence, ShardId};
+use flotilla_format::{BackupPolicy, IncarnationId, Sequence, ShardId};
 use flotilla_log::{Log, LogReaders};
 use flotilla_pages::PageStore;
 use flotilla_runtime::{Pool, Runtime};
@@ -22,8 +22,6 @@ const MAX_CONCURRENT_SWEEPS: usize = 4;
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
     pub snapshot_period: Duration,
-    /// Zero keeps no history.
-    pub history_retention: Duration,
     pub max_backlog_bytes: u64,
     pub max_receipt_bytes: u64,
     pub catalog_block_bytes: usize,
@@ -52,6 +50,7 @@ pub struct ShardContext {
     pub(crate) retention_clock: Arc<RetentionClock>,
     pub(crate) receipt_limits: ReceiptLimits,
     pub config: ShardConfig,
+    pub(crate) backup_policy: Mutex<Arc<BackupPolicy>>,
     pub(crate) budget: Arc<WriteBudget>,
     /// The size of the records that were logged since the scheduler's last tick.
     pub(crate) new_record_bytes: AtomicU64,
@@ -70,6 +69,7 @@ impl ShardContext {
         page_store: Arc<PageStore>,
         store: Store,
         config: ShardConfig,
+        backup_policy: BackupPolicy,
     ) -> Arc<Self> {
         let budget = WriteBudget::new(config.max_backlog_bytes);
         let runtime = store.get_runtime().clone();
@@ -92,6 +92,7 @@ impl ShardContext {
             senders: SenderProgress::default(),
             receipt_limits: ReceiptLimits::new(config.max_receipt_bytes),
             config,
+            backup_policy: Arc::new(backup_policy).into(),
             budget,
             large_commit_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PACKS)),
             sweep_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SWEEPS)),

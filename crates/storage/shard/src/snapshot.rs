@@ -242,7 +242,7 @@ impl Shard {
         manifest.pack_sizes = list_pack_sizes(&self.packs, &manifest);
         manifest.packs_to_purge.clone_from(&stored.manifest.packs_to_purge);
         self.update_packs_to_purge(&mut manifest, has_deletion, !results.is_empty());
-        self.advance_history(&stored.manifest, &mut manifest.history);
+        self.advance_history(&mut manifest.history);
         (manifest.version, manifest.epoch) = (stored.manifest.version + 1, self.epoch);
         manifest.owner = Some(self.context.incarnation);
         manifest.writer = manifest.owner;

@@ -139,7 +139,6 @@ mod tests {
     use super::*;
 
     const CONFIG: ShardConfig = ShardConfig {
-        history_retention: Duration::ZERO,
         snapshot_period: Duration::from_secs(40),
         max_backlog_bytes: 1600,
         max_receipt_bytes: 0,

@@ -76,13 +76,13 @@ impl ShardContext {
     /// `Log::confirm_read`, it trusts no read lease, so it can authorize a write.
     ///
     /// A bucket without the record was restored from before this incarnation's start, and belongs to another cluster.
-    pub(crate) async fn confirm_node_record(&self) {
+    pub async fn confirm_node_record(&self) {
         let key = format_node_key(self.incarnation);
         loop {
             match self.store.read_value::<NodeRecord>(&key).await {
                 Ok(record) if record.value.status == NodeStatus::Live => return,
                 Ok(_) => self.log.stop_as_fenced("the node record is frozen"),
-                Err(error) => tracing::error!(%error, "cannot replace an object of a shard"),
+                Err(error) => tracing::error!(%error, "cannot replace a damaged object"),
             }
             self.runtime.sleep(NODE_RECORD_POLL_INTERVAL).await;
         }

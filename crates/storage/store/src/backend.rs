@@ -106,6 +106,11 @@ pub trait StoreBackend: Send + Sync + 'static {
 
     /// Deletes `keys` in bulk. A missing key is no error.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+
+    /// Returns the Unix time that the store's clock has shown in the response to the last `get`, if it reports one.
+    fn get_server_time(&self) -> Option<std::time::Duration> {
+        None
+    }
 }
 
 /// A backend with its own connections for each `Pool` that sends requests. Only that pool calls it.

@@ -116,6 +116,11 @@ impl Store {
         *self.shared.last_success_time.lock()
     }
 
+    /// See `StoreBackend::get_server_time`. It is that of `Pool::Background`.
+    pub fn get_server_time(&self) -> Option<Duration> {
+        self.shared.backends.background.get_server_time()
+    }
+
     pub fn with_class(&self, class: TrafficClass) -> Self {
         Self { class, ..self.clone() }
     }

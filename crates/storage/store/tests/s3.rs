@@ -40,6 +40,19 @@ async fn start_store() -> (TestStore, Arc<dyn StoreBackend>) {
     (store, backend)
 }
 
+#[tokio::test]
+async fn server_time_is_the_date_of_the_last_get() {
+    let respond_with_date = |date: &'static str| get(async move || ([("date", date)], "content"));
+    let router = Router::new()
+        .route("/bucket/dated", respond_with_date("Sun, 06 Nov 1994 08:49:37 GMT"))
+        .route("/bucket/invalid", respond_with_date("today"));
+    let backend = create_backend("s3://bucket", &serve_router(router).await);
+    for (key, expected) in [("dated", Some(Duration::from_secs(784_111_777))), ("invalid", None)] {
+        backend.get(key, None).await.unwrap();
+        assert_eq!(backend.get_server_time(), expected);
+    }
+}
+
 /// Returns the server's endpoint.
 async fn serve_router(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -42,6 +42,10 @@ pub fn format_zone_name(number: usize) -> String {
     format!("zone-{}", number % ZONE_COUNT)
 }
 
+pub fn format_archive_url(bucket: usize) -> StoreUrl {
+    format!("s3://{bucket}").parse().expect("it is valid")
+}
+
 /// Returns the key of an object of `bucket` in the shared object map.
 pub fn format_bucket_key(bucket: Option<usize>, key: &str) -> String {
     bucket.map_or_else(|| key.to_owned(), |number| format!("~{number}/{key}"))
@@ -76,13 +80,25 @@ impl Store {
         StoreBackends { log: client.clone(), background: client }
     }
 
-    pub fn connect_archive(
+    /// Returns options that replace the cluster's.
+    pub fn create_backup_options(
         self: &Arc<Self>,
         machine: usize,
         process: ProcessId,
-    ) -> Option<StoreBackends> {
-        let has_archive = self.log_buckets.lock().has_archive;
-        has_archive.then(|| self.connect_other_bucket(machine, process, ARCHIVE_BUCKET))
+        retention: std::time::Duration,
+    ) -> flotilla_node::BackupOptions {
+        let (store, has_archive) = (self.clone(), self.log_buckets.lock().has_archive);
+        flotilla_node::BackupOptions {
+            retention: Some(retention),
+            default_retention: retention,
+            allows_shorter_retention: true,
+            archive_url: has_archive.then(|| format_archive_url(ARCHIVE_BUCKET)),
+            allows_other_archive: true,
+            connect_archive: Arc::new(move |url| {
+                let bucket = url.bucket.parse().expect("`format_archive_url` has made it");
+                Ok(store.connect_other_bucket(machine, process, bucket))
+            }),
+        }
     }
 
     /// Returns `None` in a run without log buckets.

@@ -409,6 +409,10 @@ impl StoreBackend for Client {
         self.send_request(request, None, create_slow_down_error(), effect).await
     }
 
+    fn get_server_time(&self) -> Option<Duration> {
+        Some(Duration::from_secs(super::get_true_unix_time().as_secs()))
+    }
+
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
         let request = self.describe_request(Method::List, prefix, Bytes::new());
         let (store, bucket_prefix) = (self.store.clone(), format_bucket_key(self.bucket, ""));

@@ -71,6 +71,14 @@ pub enum Scenario {
     RepeatedRestore,
     /// The pages of a deleted database leave the packs that it has shared with another.
     DeletedPagesInIdleShard,
+    /// Nodes with another retention or archive than the cluster's.
+    DifferingBackupOptions,
+    /// Running nodes follow explicit changes of the retention and the archive.
+    ChangedBackupOptions,
+    /// Clocks that are off by more than the retention delete nothing.
+    ExpiryWithWrongClock,
+    /// Slow recoveries from the archive of a running cluster without a history.
+    RecoveryBesideExpiry,
     /// A history of one minute levels off, and frees the space of deleted databases.
     HistoryExpiry,
     /// Takeovers and restores after 1,500 snapshots.
@@ -612,6 +620,10 @@ impl Scenario {
             Self::DeletedPagesInIdleShard => {
                 history::deleted_pages::run_deleted_pages_in_idle_shard().await
             }
+            Self::DifferingBackupOptions => history::policy::run_differing_backup_options().await,
+            Self::ChangedBackupOptions => history::policy::run_changed_backup_options().await,
+            Self::ExpiryWithWrongClock => history::policy::run_expiry_with_wrong_clock().await,
+            Self::RecoveryBesideExpiry => history::policy::run_recovery_beside_expiry().await,
             Self::HistoryExpiry => history::run_history_expiry().await,
             Self::LongHistory => history::run_long_history().await,
             Self::ArchiveUnderFaults => history::archive::run_archive_under_faults().await,

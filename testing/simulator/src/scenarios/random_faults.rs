@@ -124,6 +124,8 @@ pub(super) fn draw_cluster_config() -> ClusterConfig {
         history_retention: Duration::from_secs(choose_item(&[0, 0, 1, 86_400])),
         ..config.node
     };
+    // The default would outlast the run, and hide an early deletion.
+    config.node.expiry_grace_period = config.node.snapshot_period;
     for (_, weight) in &mut config.workload.mix {
         *weight *= choose_item(&[1, 1, 4]);
     }

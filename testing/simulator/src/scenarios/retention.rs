@@ -17,7 +17,6 @@ const SEGMENT_PERIOD: Duration = Duration::from_millis(100);
 fn create_log_config() -> LogConfig {
     LogConfig {
         has_history: false,
-        has_archive: false,
         peer_address: String::new(),
         batch_interval: Duration::from_millis(3),
         eager_repeat_count: 1,

@@ -41,6 +41,26 @@ fn pages_of_a_deleted_database_leave_an_idle_shard() {
 }
 
 #[test]
+fn node_with_other_backup_options_deletes_nothing_and_does_not_start() {
+    assert_seeds_pass(Scenario::DifferingBackupOptions, 8);
+}
+
+#[test]
+fn running_nodes_follow_a_change_of_the_retention_and_the_archive() {
+    assert_seeds_pass(Scenario::ChangedBackupOptions, 6);
+}
+
+#[test]
+fn wrong_clocks_expire_no_earlier_state() {
+    assert_seeds_pass(Scenario::ExpiryWithWrongClock, 8);
+}
+
+#[test]
+fn recovery_is_complete_within_the_grace_period_and_names_a_later_expiry() {
+    assert_seeds_pass(Scenario::RecoveryBesideExpiry, 6);
+}
+
+#[test]
 fn history_levels_off_and_frees_the_space_of_deleted_databases() {
     assert_seeds_pass(Scenario::HistoryExpiry, 4);
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{
-    CatalogBlockRef, DatabaseEntry, HistoryStep, IncarnationId, LogEntry, LostRecords, Manifest,
-    PackId, Payload, SegmentRef, Sequence, ShardId,
+    BackupPolicy, CatalogBlockRef, DatabaseEntry, HistoryStep, IncarnationId, LogEntry,
+    LostRecords, Manifest, PackId, Payload, SegmentRef, Sequence, ShardHistory, ShardId,
 };
 use flotilla_log::{list_retired_segments, read_log_tail, read_record_bytes};
 use flotilla_shard::inspect::create_step_search;
@@ -33,18 +33,27 @@ struct RecordRange {
 
 struct HistoryCheck<'a> {
     bucket: &'a Bucket,
-    duration: Duration,
+    /// Of the history whose pages and records are read too.
+    duration: Option<Duration>,
+    policy: BackupPolicy,
     ranges: Mutex<BTreeMap<IncarnationId, Vec<RecordRange>>>,
     problems: Mutex<BTreeSet<(Option<ShardId>, String)>>,
 }
 
-/// Describes the damage of the history of the last `duration`.
+/// Describes the damage of the history of the last `duration`, and of all earlier steps.
 pub(super) async fn list_history_problems(
     bucket: &Bucket,
-    duration: Duration,
+    duration: Option<Duration>,
 ) -> Result<BTreeSet<(Option<ShardId>, String)>> {
-    let (ranges, problems) = Default::default();
-    let check = HistoryCheck { bucket, duration, ranges, problems };
+    let (policy, ranges, problems) = Default::default();
+    let mut check = HistoryCheck { bucket, duration, policy, ranges, problems };
+    let store = bucket.store.clone();
+    match bucket.run_read(async move { Ok(store.read_value(BackupPolicy::KEY).await) }).await? {
+        Ok(policy) => check.policy = policy.value,
+        // As in a bucket of an earlier release.
+        Err(ObjectError::Missing(_)) => {}
+        Err(error) => check.add_problem(None, error),
+    }
     stream::iter((0..bucket.reader.shard_count).map(Ok))
         .try_for_each_concurrent(CONCURRENT_SHARD_COUNT, |shard| check.verify_steps(ShardId(shard)))
         .await?;
@@ -57,13 +66,24 @@ pub(super) async fn list_history_problems(
 
 impl HistoryCheck<'_> {
     fn get_start_time_ms(&self) -> u64 {
-        self.bucket.runtime.get_unix_time().saturating_sub(self.duration).as_millis() as u64
+        self.policy.compute_history_start_ms(self.bucket.runtime.get_unix_time().as_millis() as u64)
+    }
+
+    /// Returns the Unix time from which pages and records are checked.
+    fn get_content_start_ms(&self) -> u64 {
+        let now = self.bucket.runtime.get_unix_time();
+        let time_ms = self.duration.map(|duration| now.saturating_sub(duration).as_millis() as u64);
+        time_ms.unwrap_or(u64::MAX).max(self.get_start_time_ms())
+    }
+
+    fn add_problem(&self, shard: Option<ShardId>, message: impl std::fmt::Display) {
+        self.problems.lock().insert((shard, format!("history: {message}")));
     }
 
     /// Nodes may delete an object of the Unix time `time_ms` during the check, once that time is too early.
-    fn add_problem(&self, shard: Option<ShardId>, time_ms: u64, message: String) {
-        if time_ms > self.get_start_time_ms() {
-            self.problems.lock().insert((shard, format!("history: {message}")));
+    fn add_content_problem(&self, shard: Option<ShardId>, time_ms: u64, message: String) {
+        if time_ms > self.get_content_start_ms() {
+            self.add_problem(shard, message);
         }
     }
 
@@ -75,17 +95,25 @@ impl HistoryCheck<'_> {
         result: Result<T>,
     ) -> Result<Option<T>> {
         Ok(describe_damage(result)?
-            .map_err(|message| self.add_problem(shard, time_ms, message))
+            .map_err(|message| self.add_content_problem(shard, time_ms, message))
             .ok())
     }
 
-    async fn verify_steps(&self, shard: ShardId) -> Result<()> {
+    /// The check of the present state reports an unreadable manifest.
+    async fn read_history(&self, shard: ShardId) -> Result<ShardHistory> {
         let store = self.bucket.store.clone();
         let read =
             async move { Ok(store.read_value::<Manifest>(&format_manifest_key(shard)).await) };
-        // The check of the present state reports an unreadable manifest.
-        let Ok(manifest) = self.bucket.run_read(read).await? else { return Ok(()) };
-        let history = manifest.value.history;
+        Ok(self
+            .bucket
+            .run_read(read)
+            .await?
+            .map(|manifest| manifest.value.history)
+            .unwrap_or_default())
+    }
+
+    async fn verify_steps(&self, shard: ShardId) -> Result<()> {
+        let history = self.read_history(shard).await?;
         let start_time_ms = history.start_time_ms.max(self.get_start_time_ms());
         let search = create_step_search(&self.bucket.store, shard);
         let (mut cursor, mut read_extents) = ((search, history.steps, 0), BTreeSet::new());
@@ -99,11 +127,14 @@ impl HistoryCheck<'_> {
             let Some((reference, step)) = next else { return Ok(()) };
             let time_ms = reference.end_time_ms;
             match step {
+                Ok(_) if time_ms <= self.get_content_start_ms() => {}
                 Ok(step) => {
                     self.add_ranges(shard, &step, time_ms);
                     self.verify_base(shard, &step, time_ms, &mut read_extents).await?;
                 }
-                Err(error) => self.add_problem(Some(shard), time_ms, error.to_string()),
+                // It may have expired since the start of the check.
+                Err(_) if time_ms <= self.read_history(shard).await?.start_time_ms => {}
+                Err(error) => self.add_problem(Some(shard), error),
             }
         }
     }
@@ -161,7 +192,7 @@ impl HistoryCheck<'_> {
         incarnation: IncarnationId,
         ranges: Vec<RecordRange>,
     ) -> Result<()> {
-        let (store, start_time_ms) = (self.bucket.store.clone(), self.get_start_time_ms());
+        let (store, start_time_ms) = (self.bucket.store.clone(), self.get_content_start_ms());
         // In this order, since a segment enters the history before it leaves the record.
         let listing = async move {
             let (record, tail) = read_log_tail(&store, incarnation).await?;
@@ -189,7 +220,7 @@ impl HistoryCheck<'_> {
             {
                 let message =
                     format!("the log of incarnation {incarnation} lacks record {sequence}");
-                self.add_problem(Some(range.shard), range.end_time_ms, message);
+                self.add_content_problem(Some(range.shard), range.end_time_ms, message);
             }
         }
         Ok(())

@@ -34,8 +34,8 @@ pub struct VerifyArguments {
     #[command(flatten)]
     bucket: BucketArguments,
 
-    /// Also read the history of this last duration, which must not exceed the nodes' --history-retention
-    // It is off because a day of history can be a hundred times the live data, and only nodes know their retention.
+    /// Also read the pages and records of the history of this last duration, and not only its steps
+    // It is off because a day of history can be a hundred times the live data.
     // Give it after damage of the bucket, or regularly with a short duration (journal/history.md).
     #[arg(long, value_name = "DURATION")]
     history: Option<humantime::Duration>,
@@ -99,9 +99,9 @@ pub fn verify_bucket(
             report.size_bytes += shard_report.size_bytes;
             report.problems.extend(shard_report.problems);
         }
-        if let Some(duration) = history {
+        if !bucket.is_archive {
             verifier.progress.set_message("verifying the history:");
-            for (shard, message) in list_history_problems(&bucket, **duration).await? {
+            for (shard, message) in list_history_problems(&bucket, history.map(Into::into)).await? {
                 report.problems.push(Problem { shard, database: None, message });
             }
         }

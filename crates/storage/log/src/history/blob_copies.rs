@@ -40,8 +40,15 @@ pub async fn copy_blobs_to_main_bucket(
     let mut copied_keys =
         BTreeSet::from_iter(store.list(&prefix).await.into_iter().map(|entry| entry.key));
     let (mut listed_keys, mut listing_count) = (BTreeSet::new(), 0);
-    for member in &buckets.members {
-        if member.get_state() != LogBucketState::Up {
+    // The listings of a quorum have each durable blob.
+    let (min_listing_count, mut is_complete) =
+        (buckets.quorum_size.min(buckets.list_voters().count()), false);
+    // No monitor shows that a retired bucket is down, so those are asked last, and only if necessary.
+    let (current_ids, mut members) =
+        (BucketSet::from_current(store).ids, Vec::from_iter(&buckets.members));
+    members.sort_by_key(|member| member.get_id().is_some_and(|id| !current_ids.contains(&id)));
+    for member in members {
+        if is_complete || member.get_state() != LogBucketState::Up {
             continue;
         }
         let listing = runtime.run_with_timeout(REQUEST_TIMEOUT, member.store.list(&prefix));
@@ -56,14 +63,12 @@ pub async fn copy_blobs_to_main_bucket(
         {
             copied_keys.extend(key);
         }
+        is_complete = listing_count >= min_listing_count && listed_keys.is_subset(&copied_keys);
     }
-    // The listings of a quorum have each durable blob.
-    let is_complete = listing_count >= buckets.quorum_size.min(buckets.list_voters().count())
-        && listed_keys.is_subset(&copied_keys);
     if is_complete && !listed_keys.is_empty() {
         tracing::info!(%incarnation, "copied the large commits of a log's history to the main bucket");
     }
-    Ok(is_complete)
+    Ok(is_complete || min_listing_count == 0)
 }
 
 /// Returns the key, unless `source` has no intact copy or does not answer.

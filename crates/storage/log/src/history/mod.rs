@@ -9,6 +9,8 @@ mod reader;
 mod retirement;
 mod search;
 
+use std::sync::atomic::Ordering;
+
 use flotilla_format::keys::{format_log_history_key, format_segment_key};
 use flotilla_format::{IncarnationId, LogHistory, SegmentList};
 use flotilla_store::{ObjectError, Store, Versioned};
@@ -19,6 +21,19 @@ pub use self::reader::{list_retired_segments, read_retained_entries};
 pub(crate) use self::retirement::HistoryWriter;
 pub use self::retirement::retire_sealed_segments;
 pub use self::search::{HistoryCursor, HistorySearch, UnreadableObject};
+use crate::Log;
+
+impl Log {
+    /// Returns whether segments have every entry, and retire to the log's history instead of being deleted.
+    pub(crate) fn has_history(&self) -> bool {
+        self.has_history.load(Ordering::SeqCst)
+    }
+
+    /// The history has the entries that no snapshot covers at this call, and all later ones.
+    pub fn set_has_history(&self, has_history: bool) {
+        self.has_history.store(has_history, Ordering::SeqCst);
+    }
+}
 
 /// Returns `None` if no segment of `incarnation` has retired, or if all have been deleted.
 pub(crate) async fn read_log_history(

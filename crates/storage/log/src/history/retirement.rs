@@ -43,7 +43,9 @@ impl HistoryWriter {
                 .put_if(&format_segment_key(incarnation, id), list.encode(), PutCondition::None)
                 .await;
             let mut history = self.history.clone();
-            history.0.push_reference(runtime.get_unix_time().as_millis() as u64, id);
+            // A clock that is behind must not let the list expire before the steps that need it.
+            let time = runtime.get_unix_time().max(store.get_server_time().unwrap_or_default());
+            history.0.push_reference(time.as_millis() as u64, id);
             let condition = self.condition.clone().unwrap_or(PutCondition::Absent);
             let object = match store.put_if(&key, history.encode(), condition).await {
                 PutOutcome::Stored(version) => {

@@ -65,7 +65,11 @@ impl Recovery {
         shard: ShardId,
         output: &Store,
     ) -> Result<RecoveredShard, RecoveryError> {
-        self.fold_without_packs(shard, output, &BTreeSet::new()).await
+        let result = self.fold_without_packs(shard, output, &BTreeSet::new()).await;
+        if !result.as_ref().is_ok_and(|recovered| recovered.get_problems().causes.is_empty()) {
+            self.check_horizon().await?;
+        }
+        result
     }
 
     /// Like `fold_shard`, from a base that has none of `damaged_packs`.

@@ -199,6 +199,7 @@ impl Archiver {
     }
 
     async fn copy_cluster_object(&self) {
+        self.copy_backup_policy().await;
         let object = self.context.store.get(CLUSTER_KEY, None).await;
         let bytes = object.map(|object| object.bytes);
         let Some(bytes) = bytes.filter(|bytes| ClusterRecord::decode(bytes).is_ok()) else {

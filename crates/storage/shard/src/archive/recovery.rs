@@ -11,7 +11,7 @@ use flotilla_format::archive::{
 use flotilla_format::keys::{
     CLUSTER_KEY, MANIFEST_PREFIX, NODE_PREFIX, format_manifest_key, format_pack_key,
 };
-use flotilla_format::{ClusterRecord, PackId, ShardId, StoredFormat};
+use flotilla_format::{BackupPolicy, ClusterRecord, PackId, ShardId, StoredFormat};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageStore};
 use flotilla_runtime::Pool;
 use flotilla_store::{ObjectError, PutCondition, Store, TrafficClass, decode_object};
@@ -19,6 +19,7 @@ use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
+use super::expiry::read_backup_policy;
 use super::packs::{PackDamage, read_pack};
 use super::progress::read_reports;
 use super::{RecoveredShard, list_packs};
@@ -38,6 +39,11 @@ pub enum RecoveryError {
     NoBase(ShardId),
     #[error("the time is before the start of the archive")]
     TooEarly { start_time_ms: u64 },
+    #[error(
+        "the state has become older than the cluster's --history-retention, and nodes have deleted parts of it: \
+         recover a later one, after stopping them or raising the retention"
+    )]
+    Expired,
     #[error("the target is not empty")]
     TargetInUse,
     #[error("the target has the start of a recovery from another archive or for another time")]
@@ -70,6 +76,8 @@ pub struct Recovery {
     /// The missing and damaged objects that belong to no shard.
     pub problems: Vec<String>,
     timeline: Timeline,
+    /// As of the start.
+    pub(super) policy: BackupPolicy,
     pub(super) progress: ArchiveProgress,
     pub(super) time_ms: Option<u64>,
     pub(super) archive: Store,
@@ -124,6 +132,7 @@ impl Recovery {
             uses_chunk_time,
             problems,
             timeline,
+            policy: read_backup_policy(&archive).await,
             progress,
             time_ms,
             page_store: PageStore::new(archive.clone(), Arc::new(NoCacheDevice), cache_config),
@@ -160,7 +169,10 @@ impl Recovery {
                     false => recovery.recover_shard(shard, &target, record_progress.clone()).await,
                 };
                 record_progress(1, 0);
-                Ok((shard, result))
+                match result {
+                    Err(error @ RecoveryError::Expired) => Err(error),
+                    result => Ok((shard, result)),
+                }
             };
             self.archive
                 .get_runtime()
@@ -181,6 +193,7 @@ impl Recovery {
         if errors.len() == self.shard_count as usize {
             return Err(errors.remove(0));
         }
+        self.copy_retention(target).await;
         target.put_if(CLUSTER_KEY, self.cluster_bytes.clone(), PutCondition::Absent).await;
         Ok(report)
     }
@@ -236,6 +249,9 @@ impl Recovery {
             }
         }
         let problems = recovered.get_problems().clone();
+        if !damage.is_empty() {
+            self.check_horizon().await?;
+        }
         if has_earlier_problems || !problems.causes.is_empty() {
             target
                 .put_if(&ShardProblems::format_key(shard), problems.encode(), PutCondition::None)

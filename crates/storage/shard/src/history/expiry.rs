@@ -28,7 +28,7 @@ impl Shard {
 
     /// A sweep lists the retained packs too. So it runs once in a retention, which costs a constant for each pack.
     pub(crate) fn may_sweep(&self, Manifest { history, .. }: &Manifest) -> bool {
-        let retention_ms = self.context.config.history_retention.as_millis() as u64;
+        let retention_ms = self.context.get_backup_policy().get_retention().as_millis() as u64;
         !history.has_unexpired_step()
             || self.context.get_unix_time_ms().abs_diff(history.sweep_time_ms) >= retention_ms
                 && self.history.lock().swept_packs.is_none()
@@ -57,10 +57,14 @@ impl Shard {
         let (history, lacks_last_step) =
             (&manifest.history, self.get_retained_packs(manifest).is_none());
         let mut state = self.history.lock();
-        if let Some(packs) = state.swept_packs.take_if(|_| !history.has_unexpired_step()) {
+        let has_expired_step = state.cursor.may_have_expired(&history.steps, history.start_time_ms);
+        // They include the steps themselves, which name the packs that have become unused since the sweep.
+        if let Some(packs) =
+            state.swept_packs.take_if(|_| !history.has_unexpired_step() && !has_expired_step)
+        {
             self.delete_packs(packs);
         }
-        if (lacks_last_step || state.cursor.may_have_expired(&history.steps, history.start_time_ms))
+        if (lacks_last_step || has_expired_step)
             && !std::mem::replace(&mut state.is_collecting, true)
         {
             let shard = self.clone();

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flotilla_format::keys::format_pack_key;
-use flotilla_format::{HistoryStep, Manifest, PackId, ShardId, StepLocation};
+use flotilla_format::{BackupPolicy, HistoryStep, Manifest, PackId, ShardId, StepLocation};
 use flotilla_log::{HistoryCursor, HistorySearch};
 use flotilla_pages::PageError;
 use flotilla_store::{ObjectError, Store};
@@ -22,7 +22,7 @@ use flotilla_store::{ObjectError, Store};
 pub use self::deletions::DeletedDatabase;
 pub(crate) use self::deletions::describe_event;
 pub use self::rebuild::{EarlierVersion, HistoryPoint};
-use crate::{Shard, ShardConfig, ShardContext, ShardError};
+use crate::{Shard, ShardContext, ShardError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HistoryError {
@@ -60,36 +60,36 @@ pub(crate) struct HistoryState {
     is_collecting: bool,
 }
 
-impl ShardConfig {
-    pub fn has_history(&self) -> bool {
-        !self.history_retention.is_zero()
-    }
-
-    /// Returns the Unix time up to which history may be deleted. The further snapshot period is for the restores in
-    /// progress, and for the differences between clocks.
-    pub fn compute_expiry_time_ms(&self, now_ms: u64) -> u64 {
-        now_ms.saturating_sub((self.history_retention + self.snapshot_period).as_millis() as u64)
-    }
-}
-
 impl ShardContext {
+    /// Returns the latest that this node has read or stored.
+    pub fn get_backup_policy(&self) -> Arc<BackupPolicy> {
+        self.backup_policy.lock().clone()
+    }
+
+    pub fn set_backup_policy(&self, policy: BackupPolicy) {
+        self.log.set_has_history(policy.has_history());
+        *self.backup_policy.lock() = policy.into();
+    }
+
     /// Sets the start time in the `manifest` of a claim if the shard's snapshots have no history, as after an upgrade
-    /// or a recovery.
+    /// or a recovery. A policy with a start time says that for all shards.
     pub(crate) fn start_history(&self, manifest: &mut Manifest) {
-        let Manifest { history, checkpoint, .. } = manifest;
-        if self.config.has_history() && history.start_time_ms == 0 && checkpoint.0 > 0 {
+        let (Manifest { history, checkpoint, .. }, policy) = (manifest, self.get_backup_policy());
+        if policy.has_history()
+            && policy.start_time_ms.max(history.start_time_ms) == 0
+            && checkpoint.0 > 0
+        {
             history.start_time_ms = self.get_unix_time_ms();
         }
     }
 }
 
 impl Shard {
-    /// Returns the earliest Unix time whose state can be rebuilt, or `None` if the node keeps no history.
+    /// Returns the earliest Unix time whose state can be rebuilt, or `None` if the cluster keeps no history.
     pub fn get_history_start_ms(&self) -> Option<u64> {
-        let config = &self.context.config;
-        let retention_ms = config.history_retention.as_millis() as u64;
-        let start_time_ms = self.context.get_unix_time_ms().saturating_sub(retention_ms);
-        config.has_history().then(|| start_time_ms.max(self.get_manifest().history.start_time_ms))
+        let policy = self.context.get_backup_policy();
+        let start_time_ms = policy.compute_history_start_ms(self.context.get_unix_time_ms());
+        policy.has_history().then(|| start_time_ms.max(self.get_manifest().history.start_time_ms))
     }
 }
 

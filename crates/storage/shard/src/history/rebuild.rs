@@ -109,7 +109,7 @@ impl Rebuild<'_> {
             } else if is_end(sequence, &record) {
                 return Ok(ControlFlow::Break((sequence, record)));
             }
-            if sequence > step.lost.last_sequence || contents.find_conflict(&record).is_none() {
+            if !contents.is_given_up(&step.lost, sequence, &record) {
                 let record = Record { receipt: None, ..record };
                 let bytes = contents.compute_replay_bytes(&record);
                 let mut charge = contents.account.force_charge(Kind::Inherited, bytes);

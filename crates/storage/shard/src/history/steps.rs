@@ -50,10 +50,16 @@ impl Shard {
         deletions: Vec<DeletionEvent>,
     ) -> ShardHistory {
         let (context, mut history) = (&self.context, base.history.clone());
-        if !context.config.has_history() || last_sequence == base.checkpoint {
+        let now_ms = context.get_unix_time_ms();
+        if last_sequence == base.checkpoint {
+            return history;
+        } else if !context.get_backup_policy().has_history() {
+            // No replay may cross the omitted step, even if the policy has a history by the time of the manifest.
+            if history != ShardHistory::default() {
+                history.start_time_ms = now_ms.max(history.steps.get_end_time_ms());
+            }
             return history;
         }
-        let now_ms = context.get_unix_time_ms();
         let mut packs = BTreeSet::from_iter(self.packs.open_all_packs().into_keys());
         for file in &base.receipt_files {
             packs.remove(&file.pack);
@@ -89,13 +95,12 @@ impl Shard {
         history
     }
 
-    /// Moves the start of `history`, which is that of the manifest after `base`, past what has expired.
-    pub(crate) fn advance_history(&self, base: &Manifest, history: &mut ShardHistory) {
-        if !self.context.config.has_history() && *history == ShardHistory::default() {
+    /// Moves the start of the `history` of a new manifest past what has expired.
+    pub(crate) fn advance_history(&self, history: &mut ShardHistory) {
+        if !self.context.get_backup_policy().has_history() && *history == ShardHistory::default() {
             return;
         }
-        let start_time_ms =
-            self.compute_next_start_ms(history).max(base.history.start_time_ms).max(1);
+        let start_time_ms = self.compute_next_start_ms(history).max(history.start_time_ms).max(1);
         history.start_time_ms = start_time_ms;
         history.time_reversals.remove_expired(start_time_ms);
         history.deletion_steps.retain(|step| step.end_time_ms > start_time_ms);
@@ -108,14 +113,13 @@ impl Shard {
     }
 
     pub(super) fn compute_next_start_ms(&self, history: &ShardHistory) -> u64 {
-        let (config, now_ms) = (&self.context.config, self.context.get_unix_time_ms());
-        if !config.has_history() {
-            return now_ms.max(history.steps.get_end_time_ms());
+        let policy = self.context.get_backup_policy();
+        if !policy.has_history() {
+            return history.steps.get_end_time_ms().max(policy.horizon_ms);
         }
-        let expiry_time_ms = config.compute_expiry_time_ms(now_ms);
-        let interval_ms = ((config.history_retention / EXPIRY_DIVISOR).as_millis() as u64).max(1);
+        let interval_ms = ((policy.get_retention() / EXPIRY_DIVISOR).as_millis() as u64).max(1);
         // Each shard has its own phase, so that their deletions do not coincide.
         let phase_ms = (u64::from(self.id.0.reverse_bits()) * interval_ms) >> u32::BITS;
-        expiry_time_ms.saturating_sub((expiry_time_ms + phase_ms) % interval_ms)
+        policy.horizon_ms.saturating_sub((policy.horizon_ms + phase_ms) % interval_ms)
     }
 }

@@ -12,6 +12,7 @@ mod settings;
 mod signing;
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use http::header::{CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, IF_NONE_MATCH, RANGE};
+use http::header::{CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG, IF_NONE_MATCH, RANGE};
 use http::request::Builder;
 use http::{HeaderName, Method, Response, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
@@ -48,6 +49,8 @@ struct S3Backend {
     /// A directory bucket lists in no order, and refuses `start-after`.
     is_express: bool,
     has_quoted_e_tags: OnceLock<bool>,
+    /// The Unix time of the `Date` header of the last GET, or 0.
+    server_time_seconds: AtomicU64,
 }
 
 impl S3Backend {
@@ -147,6 +150,7 @@ impl StoreBackend for S3Backend {
             request = request.header(RANGE, format!("bytes={start}-{}", end.saturating_sub(1)));
         }
         let response = self.send_request(request, Bytes::new()).await?;
+        self.server_time_seconds.store(parse_date(&response).unwrap_or(0), Ordering::Relaxed);
         if is_missing_key(&response) {
             return Err(StoreError::NotFound);
         }
@@ -156,6 +160,11 @@ impl StoreBackend for S3Backend {
         check_status(&response)?;
         check_extent(&response, range)?;
         Ok(StoredObject { version: get_version(&response), bytes: response.into_body() })
+    }
+
+    fn get_server_time(&self) -> Option<Duration> {
+        let seconds = self.server_time_seconds.load(Ordering::Relaxed);
+        (seconds > 0).then(|| Duration::from_secs(seconds))
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
@@ -224,6 +233,12 @@ impl StoreBackend for S3Backend {
 
 fn get_header(response: &Response<Bytes>, name: impl http::header::AsHeaderName) -> Option<&str> {
     response.headers().get(name)?.to_str().ok()
+}
+
+fn parse_date(response: &Response<Bytes>) -> Option<u64> {
+    let time =
+        jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(get_header(response, DATE)?);
+    time.ok()?.as_second().try_into().ok()
 }
 
 fn get_version(response: &Response<Bytes>) -> ObjectVersion {

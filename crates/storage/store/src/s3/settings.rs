@@ -138,6 +138,7 @@ fn create_backend(
         prefix: prefix.clone(),
         is_express,
         has_quoted_e_tags: Default::default(),
+        server_time_seconds: 0.into(),
     })
 }
 

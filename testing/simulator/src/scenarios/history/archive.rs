@@ -172,7 +172,7 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
         let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1 + index), Some(time)).await;
         let is_expired = timelines[0].is_expired(time, get_true_unix_time());
         let (report, databases) = match result {
-            Err(RecoveryError::TooEarly { .. }) if is_expired => continue,
+            Err(RecoveryError::TooEarly { .. } | RecoveryError::Expired) if is_expired => continue,
             result => result.map_err(|error| format!("the recovery at {time} failed: {error}"))?,
         };
         // A history this short can expire before its records are archived.

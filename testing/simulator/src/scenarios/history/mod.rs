@@ -6,6 +6,7 @@ pub mod archive_gaps;
 pub mod archive_rules;
 mod client;
 pub mod deleted_pages;
+pub mod policy;
 pub mod repeated_restore;
 pub mod step_times;
 mod timeline;
@@ -68,6 +69,7 @@ fn draw_history_config(has_zones: bool) -> ClusterConfig {
     config.node.history_retention = Duration::from_secs(choose_item(&[2, 8, 30, 86_400]));
     config.node.snapshot_period =
         config.node.snapshot_period.min(Duration::from_secs(choose_item(&[1, 40])));
+    config.node.expiry_grace_period = config.node.snapshot_period;
     // An export of an earlier state makes about ten store requests in sequence, and no write may fail for good.
     (config.node.request_timeout, config.node.engine.statement_timeout) =
         (MINUTE, 24 * 60 * MINUTE);
