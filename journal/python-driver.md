@@ -33,6 +33,14 @@ token and database name. A thread gets a baton from the configured node and clos
 **A cursor's remainder goes to a temporary file before the next statement.** That needs nothing of the server, and bounds the client's memory.
 A response with `Content-Length` is read at once, since the server limits the time to read it, and only decoded on demand.
 
+**A write survives a commit that leaves its reads unchanged.** See [python-repeated-reads.md](python-repeated-reads.md).
+
+## The differential test
+
+`test_differential.py` interleaves five connections of three isolation levels, with lost, late and replaced responses, and restores. Each has a real `sqlite3` connection to a private copy, which only a commit
+publishes. So `sqlite3`'s own rules decide where a pragma applies, and no model of ours. All 4 seeds of CI fail with 0.5.0. Seeds 0-209 pass: 52,000 statements with equal outcomes, 6,915 faults, 991 writes
+after another commit, 862 conflicts and 143 restores. `serialize` and `deserialize` crashed Python 3.11.7 with SQLite 3.40, so the copies use `backup`.
+
 ## The frameworks' own suites
 
 They ran against `flotilla dev` with three nodes, and are not in the repository. For Django, these were 149 test applications: those

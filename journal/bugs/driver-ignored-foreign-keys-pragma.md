@@ -6,3 +6,6 @@
 - **Fix.** Where `sqlite3` would have no transaction, the driver sends `SUSPEND` or `RESUME`, and the assignment itself after the transaction. It splits a script for that. After a savepoint it raises. Raising everywhere would have failed migrations that worked, and committing first would have ended their atomicity.
 - **Test.** `test_foreign_keys_pragma_applies_where_it_does_in_sqlite3`, and the other tests of `test_sqlite3_behaviour.py`.
 - **Cost.** One more request after such a transaction.
+
+The differential test found a gap in this fix, in 1 of its first 50 seeds: `sqlite3` begins no transaction for an `INSERT` that does not compile, so a later pragma applies there. The server does not tell
+whether a statement has compiled, so the driver raises. The test is `test_foreign_keys_pragma_after_an_invalid_write_is_an_error`.

@@ -21,7 +21,7 @@ class Request:
 
 class FaultProxy(ThreadingHTTPServer):
     """The faults are `drop_request`, `drop_response`, `bad_gateway`, `stream` and `cut_stream`,
-    and a pair of a status and a body that replace the response.
+    `delay_request`, which the node gets after the next one, and a pair of a status and a body that replace the response.
     """
 
     request_queue_size = 128
@@ -38,6 +38,7 @@ class FaultProxy(ThreadingHTTPServer):
         self.requests = []
         #: One for each of the next SQL requests.
         self.faults = deque()
+        self.delayed_requests = deque()
         #: Replaces the header `Flotilla-Owner`, which is otherwise removed.
         self.owner_urls = {}
         #: With the fault `stream`, the second half of the body waits for this.
@@ -79,10 +80,14 @@ class ProxyHandler(BaseHTTPRequestHandler):
         self.forward_request(body, self.server.choose_fault(request))
 
     def forward_request(self, body, fault):
-        response = None
-        if fault != "drop_request":
+        response, request = None, (self.command, self.path, body, self.headers)
+        if fault == "delay_request":
+            self.server.delayed_requests.append(request)
+        elif fault != "drop_request":
             with contextlib.suppress(urllib3.exceptions.HTTPError):
-                response = self.server.pool.urlopen(self.command, self.path, body, self.headers)
+                response = self.server.pool.urlopen(*request)
+                while self.server.delayed_requests:
+                    self.server.pool.urlopen(*self.server.delayed_requests.popleft())
         if response is None or fault == "drop_response":
             self.close_connection = True
         elif fault == "bad_gateway":

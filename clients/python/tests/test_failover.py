@@ -69,7 +69,7 @@ def test_owner_of_another_cluster_gets_no_statement(database, proxy, request):
         assert not any(b"SELECT" in request.body for request in foreign_node.requests)
 
 
-def test_tls_is_verified_and_never_dropped(database, proxy, tmp_path):
+def create_tls_proxy(database, tmp_path):
     certificate = tmp_path / "certificate.pem"
     command = "openssl req -x509 -newkey ed25519 -noenc -subj /CN=test"
     options = [
@@ -85,6 +85,11 @@ def test_tls_is_verified_and_never_dropped(database, proxy, tmp_path):
     server_context.load_cert_chain(certificate)
     tls_proxy = FaultProxy(database.urls[0])
     tls_proxy.socket = server_context.wrap_socket(tls_proxy.socket, server_side=True)
+    return tls_proxy, certificate
+
+
+def test_tls_is_verified_and_never_dropped(database, proxy, tmp_path):
+    tls_proxy, certificate = create_tls_proxy(database, tmp_path)
     tls_proxy.owner_urls = {database.urls[-1].partition("/db/")[0]: proxy.origin}
     with tls_proxy:
         url = tls_proxy.url.replace("http", "https")
@@ -105,6 +110,20 @@ def test_query_leaves_an_isolated_node(database, proxy):
         proxy.url, database.token, fallback_urls=database.urls[1:], timeout=30
     )
     assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_session_tickets_do_not_count_as_a_response(database, tmp_path):
+    tls_proxy, certificate = create_tls_proxy(database, tmp_path)
+    tls_proxy.is_isolated = True
+    with tls_proxy:
+        connection = flotilla_db.connect(
+            tls_proxy.url.replace("http", "https"),
+            database.token,
+            fallback_urls=database.urls[1:],
+            timeout=30,
+            ssl_context=ssl.create_default_context(cafile=certificate),
+        )
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
 
 
 def test_large_request_leaves_a_node_that_reads_nothing(database, connection, read_values):

@@ -1,5 +1,7 @@
 """The SQLAlchemy dialect, and Alembic on it."""
 
+import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -124,6 +126,23 @@ def test_workers_that_update_their_own_rows_do_not_conflict(engine):
         list(executor.map(add_to_balance, range(3)))
     with Session(engine) as session:
         assert session.scalars(select(Account.balance)).all() == [20] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=sqlalchemy.exc.OperationalError, reason="a real conflict")
+def test_workers_that_both_find_no_row_insert_their_own(engine):
+    """Optuna's first trials do this. A local file allows it, and IMMEDIATE serializes it."""
+    barrier = threading.Barrier(2)
+
+    def add_account(account_id):
+        with Session(engine) as session, session.begin():
+            if session.scalars(select(Account)).first() is None:
+                with contextlib.suppress(threading.BrokenBarrierError):
+                    barrier.wait(timeout=30)
+            session.add(Account(id=account_id))
+
+    with ThreadPoolExecutor(2) as executor:
+        list(executor.map(add_account, range(2)))
+    assert get_ids(engine, Account) == [0, 1]
 
 
 def test_inserted_rows_may_exceed_one_request(engine):

@@ -71,6 +71,13 @@ def test_foreign_keys_pragma_after_a_savepoint_is_an_error(connection):
         connection.execute(KEYS_OFF)
 
 
+def test_foreign_keys_pragma_after_an_invalid_write_is_an_error(connection):
+    with pytest.raises(flotilla_db.OperationalError, match="no such table"):
+        connection.execute("DELETE FROM missing")
+    with pytest.raises(flotilla_db.OperationalError, match="commit or roll back first"):
+        connection.execute(KEYS_OFF)
+
+
 def test_suspension_as_the_first_statement_ends_with_its_transaction(connection):
     connection.executescript(FAMILY)
     with connection:

@@ -3,7 +3,9 @@
 import contextlib
 import enum
 import functools
+import http.client
 import os
+import socket
 import ssl
 import threading
 import time
@@ -52,6 +54,22 @@ class _Watch:
                 raise TimeoutError
 
 
+def _wait_for_response(
+    sock: socket.socket, response: http.client.HTTPResponse, timeout: float
+) -> bool:
+    """A socket is also readable for the session tickets that follow a TLS handshake."""
+    socket_timeout = sock.gettimeout()
+    while wait_for_read(sock, timeout):
+        sock.setblocking(False)
+        try:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                response.fp.peek(1)
+                return True
+        finally:
+            sock.settimeout(socket_timeout)
+    return False
+
+
 class _WatchedHttpConnection(HTTPConnection):
     _unsent_parts: list[bytes] | None = None
     _watch: _Watch | None = None
@@ -87,11 +105,19 @@ class _WatchedHttpConnection(HTTPConnection):
         else:
             self._unsent_parts.append(data)
 
-    def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
+    def response_class(  # type: ignore[override]
+        self, sock: socket.socket, *arguments: Any, **options: Any
+    ) -> http.client.HTTPResponse:
+        """Returns once the response has begun."""
+        response = http.client.HTTPResponse(sock, *arguments, **options)
         watch, self._watch = self._watch, None
-        if watch is not None and watch.has_node_failed is not None and self.sock is not None:
-            watch.wait_until(functools.partial(wait_for_read, self.sock))
-        return super().getresponse()
+        try:
+            if watch is not None and watch.has_node_failed is not None:
+                watch.wait_until(functools.partial(_wait_for_response, sock, response))
+        except BaseException:
+            response.close()
+            raise
+        return response
 
 
 class _WatchedHttpsConnection(_WatchedHttpConnection, HTTPSConnection):

@@ -129,10 +129,10 @@ class Router:
     def _has_failed(self, node: Node) -> bool:
         """Returns whether a request should stop waiting for `node`."""
         health = node.fetch_health()
-        return health is Health.FROZEN or (
-            health is Health.ISOLATED
-            and any(other.fetch_health() is Health.READY for other in self._list_fallback_nodes())
-        )
+        if health is not Health.ISOLATED:
+            return health is Health.FROZEN
+        other_nodes = (other for other in self._list_fallback_nodes() if other is not node)
+        return any(other.fetch_health() is Health.READY for other in other_nodes)
 
     def _post_to_node(
         self, node: Node, endpoint: str, body: bytes, headers: dict[str, str], timeout: float

@@ -82,7 +82,7 @@ class Session:
         self._has_only_queries = True
         #: Whether SAVEPOINT or a script has begun the transaction, so that RELEASE can commit it.
         self._can_release_commit = False
-        #: Whether `sqlite3` would have a transaction too, or `None` if that depends on savepoints.
+        #: Whether `sqlite3` would have a transaction too, or `None` if that is unknown.
         self._has_sqlite3_transaction: bool | None = False
         #: Present while the transaction has no write lock, and can be repeated.
         self._read_log: ReadLog | None = None
@@ -142,8 +142,8 @@ class Session:
             check_one_statement(sql)
             self._assign_foreign_keys(sql)
             return Result()
-        self._track_sqlite3_transaction(sql, kind)
-        (fields,) = self._run_statements([], [encoded_statement], kind)
+        with self._track_sqlite3_transaction(sql, kind):
+            (fields,) = self._run_statements([], [encoded_statement], kind)
         if kind is StatementKind.BEGIN and is_deferred_begin(sql):
             self._read_log = ReadLog()
         return Result.from_json(fields)
@@ -158,7 +158,6 @@ class Session:
         try:
             for statements, is_last in split_batches(sql, parameter_sets):
                 self._begin_implicitly(kind)
-                self._track_sqlite3_transaction(sql, kind)
                 if not self.in_transaction:
                     self.begin(_BEGIN_IMMEDIATE)
                     has_own_transaction = True
@@ -166,7 +165,8 @@ class Session:
                     statements.append(encode_sql("COMMIT"))
                     results = self._send_commit([store_sql], statements, can_commit=True)
                 else:
-                    results = self._run_statements([store_sql], statements, kind)
+                    with self._track_sqlite3_transaction(sql, kind):
+                        results = self._run_statements([store_sql], statements, kind)
                 row_count += sum(result["affected_row_count"] for result in results)
         finally:
             if has_own_transaction:
@@ -198,12 +198,21 @@ class Session:
             if result["type"] == "error":
                 raise create_error(result["error"])
 
-    def _track_sqlite3_transaction(self, sql: str, kind: StatementKind) -> None:
-        """`sqlite3` begins a transaction only for a savepoint, or a row change without WITH."""
+    @contextlib.contextmanager
+    def _track_sqlite3_transaction(self, sql: str, kind: StatementKind) -> Iterator[None]:
+        """`sqlite3` begins one only for a savepoint, or a valid row change without WITH."""
         if self._has_sqlite3_transaction is False and kind is StatementKind.SAVEPOINT:
             self._has_sqlite3_transaction = None
-        elif self._has_sqlite3_transaction is False and kind in _ROW_CHANGE_KINDS:
+        is_first_change = self._has_sqlite3_transaction is False and kind in _ROW_CHANGE_KINDS
+        if is_first_change:
             self._has_sqlite3_transaction = not has_with_clause(sql)
+        try:
+            yield
+        except OperationalError:
+            # The server does not tell whether the statement has compiled.
+            if is_first_change:
+                self._has_sqlite3_transaction = None
+            raise
 
     def _must_emulate_foreign_keys(self) -> bool:
         """Returns whether the server would ignore an assignment that `sqlite3` would apply."""
