@@ -23,15 +23,19 @@ The client ignores *any* error of an `ADD COLUMN` step, so a rollback there woul
 
 | In the replica | Sent | Decision |
 |---|---|---|
-| `UPDATE` or `DELETE` without a primary key | `WHERE rowid = ?` | Refused |
+| `UPDATE` or `DELETE` without a primary key | `WHERE rowid = ?`, which `pyturso` 0.8.4 quotes | Refused |
 | `UPDATE t SET code = 'b'` on the key `'a'` | `SET "code" = 'b' WHERE "code" = 'b'` | Refused if no row matches |
 | NULL in a key | `WHERE "b" = NULL`. Later versions send `IS` | Refused |
 | A write, then `DROP COLUMN` | The old values under the new columns' names, by index | Refused if the index of a named column changes |
 | `CREATE TABLE u AS ...`, `DROP TABLE t`, `RENAME` | An empty `u` without a key, and the `DROP` | Refused |
 | A request that arrives after its retry | Progress that is not above the stored one | Refused |
+| A retry that read its progress before the first request committed | The same changes, and later ones | Refused if it begins with the changes of a push whose progress the client has not read |
 
 For rowids, the first idea was a `VACUUM` that keeps them. But a pushed `INSERT` has no rowid, so any other writer's insert shifts them too, as does a deleted last row or a restore.
 A push names no revision and a pull no client, so the server cannot tell when rowids agree. This refusal breaks programs whose only writer was one replica.
+
+A push names only its last change id, and the batches of one push read no progress between them. So only their contents tell such a retry from a next batch. The owner keeps a hash of each unread push in memory,
+and misses a retry after a takeover. If the replica *pulls* before its first request commits, it renumbers the changes, and its requests equal those of a replica that has made them twice.
 
 An `UPDATE` or `DELETE` of a row that another writer has deleted succeeds: that equals the order in which the push came first.
 

@@ -49,6 +49,7 @@ pub struct Engine {
     pub(crate) thread_permits: ThreadPermits,
     pub(crate) dry_run_permits: Arc<Semaphore>,
     pub(crate) dry_run_budget: Arc<MemoryBudget>,
+    pub(crate) unread_pushes: execution::UnreadPushes,
 }
 
 impl Engine {
@@ -68,6 +69,7 @@ impl Engine {
             backlog: Arc::default(),
             dry_run_permits: Arc::new(Semaphore::new(execution::MAX_DRY_RUNS)),
             dry_run_budget: MemoryBudget::new(execution::DRY_RUN_MEMORY_LIMITS),
+            unread_pushes: Default::default(),
         });
         runtime.spawn(Pool::Background, run_expiry(runtime.clone(), Arc::downgrade(&engine)));
         engine

@@ -32,6 +32,7 @@ use self::output::Output;
 use self::replay::{ReplayStart, Response};
 use self::restart::RestartPoint;
 use self::turso_push::TursoPush;
+pub(crate) use self::turso_push::UnreadPushes;
 use crate::baton::{Baton, generate_stream_id};
 use crate::cursors::create_lost_cursor_error;
 use crate::database::Database;

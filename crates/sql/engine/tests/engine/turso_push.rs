@@ -76,7 +76,7 @@ fn push_that_fails_or_would_differ_from_the_replica_has_no_effect() {
         (vec![(DELETE_USER, json!([1]))], "child rows"),
         (vec![(r#"DELETE FROM "tags" WHERE rowid = ?"#, json!([1]))], "PRIMARY KEY"),
         (
-            vec![(r#"UPDATE "tags" SET "value" = ? WHERE _rowid_ = ?"#, json!([2, 1]))],
+            vec![(r#"UPDATE "tags" SET "value" = ? WHERE "rowid" = ?"#, json!([2, 1]))],
             "PRIMARY KEY",
         ),
         (vec![(r#"DELETE FROM "codes" WHERE "code" = ?"#, json!([null]))], "NULL in its key"),
@@ -145,6 +145,24 @@ fn push_that_arrives_after_its_retry_has_no_effect() {
     let mut client = create_shop();
     let rename = |name| (r#"UPDATE "users" SET "name" = ? WHERE "id" = ?"#, json!([name, 1]));
     assert_eq!(send_push(&client, 2, &[rename("b"), rename("c")]), None);
-    assert!(send_push(&client, 1, &[rename("b")]).unwrap().contains("another request"));
+    assert!(send_push(&client, 1, &[rename("b")]).unwrap().contains("an earlier request"));
     assert_eq!(client.execute("SELECT name FROM users"), "c");
+}
+
+#[test]
+fn retry_that_has_read_its_progress_before_the_first_request_committed_has_no_effect() {
+    let mut client = create_shop();
+    let sql = "SELECT pull_gen, change_id FROM turso_sync_last_change_id WHERE client_id = ?";
+    let step = json!({"stmt": {"sql": sql, "args": [convert_argument(&json!("replica"))]}});
+    let read_progress = json!([{"type": "batch", "batch": {"steps": [step]}}]);
+    let insert = |value: u32| (r#"INSERT INTO "tags"("value") VALUES (?)"#, json!([value]));
+    assert_eq!(send_push(&client, 1, &[insert(2)]), None);
+    let error = send_push(&client, 3, &[insert(2), insert(3)]);
+    assert!(error.unwrap().contains("an earlier request"));
+
+    // The next batch of one push, and then an equal change in another push.
+    assert_eq!(send_push(&client, 3, &[insert(3)]), None);
+    client.send(read_progress);
+    assert_eq!(send_push(&client, 5, &[insert(3)]), None);
+    assert_eq!(client.execute("SELECT value FROM tags"), "1;2;3;3");
 }

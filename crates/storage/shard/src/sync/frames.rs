@@ -247,3 +247,53 @@ impl FramePositions {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE_COUNT: u32 = 6;
+
+    /// Responses are lost, and plans end after later commits and snapshots.
+    #[test]
+    fn no_replica_precedes_the_state_of_its_position() {
+        for seed in 1..=200 {
+            let mut state: u64 = seed;
+            let mut choose = |limit: u64| {
+                state = state * 48_271 % 0x7fff_ffff;
+                state % limit
+            };
+            let (generation, mut newest_id) = (Generation(5), 1);
+            let mut positions = FramePositions::new(generation, newest_id, Duration::ZERO);
+            let mut replicas = [(FramePosition { generation: 6, frame_count: 0 }, newest_id); 4];
+            for _ in 0..200 {
+                let (start, replica_id) = &mut replicas[choose(16).max(1).ilog2() as usize];
+                let planned_id = newest_id;
+                let source = positions.find_source(*start, planned_id);
+                newest_id += choose(2);
+                if choose(8) == 0 {
+                    positions.record_snapshot(newest_id, newest_id.saturating_sub(choose(40)));
+                }
+                let Ok(source_id) = source else {
+                    assert_eq!(*replica_id, planned_id, "seed {seed}");
+                    continue;
+                };
+                assert!(source_id <= Some(*replica_id), "seed {seed}");
+                if positions.accepts_plan(generation, planned_id) {
+                    let changed_pages =
+                        source_id.map(|_| vec![1 + choose(6) as u32, 1 + choose(6) as u32]);
+                    let mut pages = PageList::new(changed_pages, PAGE_COUNT);
+                    let end = positions.choose_end(*start, planned_id, &mut pages);
+                    assert_eq!(end.frame_count - start.frame_count, pages.get_count());
+                    assert!(
+                        positions.record_response(*start, end, planned_id)
+                            && !end.is_after_trailer()
+                    );
+                    if choose(5) > 0 {
+                        (*start, *replica_id) = (end, planned_id);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -2,14 +2,17 @@
 //!
 //! The client sends its changed rows as one batch, whose steps depend only on an open transaction.
 
+mod progress;
 mod row_change;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, Value as Argument};
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
-use flotilla_sqlite::{Connection, Value, ValueRef};
+use flotilla_sqlite::{Connection, Value};
 
+pub(crate) use self::progress::UnreadPushes;
+use self::progress::find_reading_client;
 use self::row_change::RowChange;
 use super::Execution;
 use super::continuity::create_refusal;
@@ -19,9 +22,6 @@ use crate::sql::StatementKind;
 /// The second step of each push, after its BEGIN.
 const MARKER_SQL: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id ";
 const MARKER_INDEX: usize = 1;
-/// The step before the COMMIT, unless the push has no change.
-const PROGRESS_SQL: &str = "INSERT INTO turso_sync_last_change_id(client_id, pull_gen, change_id) ";
-const FIND_PROGRESS: &str = "SELECT 1 FROM turso_sync_last_change_id WHERE client_id = ? AND (pull_gen, change_id) >= (?, ?)";
 const FIND_TRIGGER: &str = "SELECT name FROM sqlite_schema WHERE type = 'trigger' LIMIT 1";
 
 pub(super) struct TursoPush<'a> {
@@ -42,9 +42,11 @@ struct TableUse {
 }
 
 impl<'a> TursoPush<'a> {
+    /// Accepts a push, and the read of the progress that precedes it.
     pub fn recognize(steps: &'a [BatchStep]) -> Option<Self> {
-        let is_push = get_text(&steps.get(MARKER_INDEX)?.statement).starts_with(MARKER_SQL);
-        is_push.then(|| Self {
+        let marker = steps.get(MARKER_INDEX).map(|step| get_text(&step.statement));
+        let is_push = marker.is_some_and(|sql| sql.starts_with(MARKER_SQL));
+        (is_push || find_reading_client(steps).is_some()).then(|| Self {
             steps,
             tables: BTreeMap::new(),
             possible_copies: BTreeSet::new(),
@@ -52,39 +54,15 @@ impl<'a> TursoPush<'a> {
         })
     }
 
-    fn check_before_step(&mut self, connection: &Connection, index: usize) -> Result<(), Failure> {
-        if index == MARKER_INDEX + 1 {
-            self.check_progress(connection)?;
-            check_triggers(connection)?;
-            // The push has the rows that the replica's actions have changed, in any order.
-            connection.replace_foreign_key_actions()?;
+    /// Call it before the COMMIT. A row of a table that the push has since dropped is harmless.
+    fn check_rowids(&self) -> Result<(), Failure> {
+        match self.tables.iter().find(|(_, table)| table.uses_rowid) {
+            Some((name, _)) => refuse_push(format!(
+                "the replica identifies a row of table {name:?} by its rowid, which may be another row's \
+                 here; give the table a PRIMARY KEY, and rename it only on the server"
+            )),
+            None => Ok(()),
         }
-        let mut tables = self.tables.iter();
-        match index + 1 == self.steps.len() {
-            true => tables.find(|(_, table)| table.uses_rowid).map_or(Ok(()), |(name, _)| {
-                refuse_push(format!(
-                    "the replica identifies a row of table {name:?} by its rowid, which may be another row's \
-                     here; give the table a PRIMARY KEY, and rename it only on the server"
-                ))
-            }),
-            false => Ok(()),
-        }
-    }
-
-    /// Refuses a request that arrives after its retry, and would undo later changes.
-    fn check_progress(&self, connection: &Connection) -> Result<(), Failure> {
-        let statement = &self.steps[self.steps.len() - 2].statement;
-        if let [Argument::Text(client_id), Argument::Integer(generation), Argument::Integer(id)] =
-            &*statement.arguments
-            && get_text(statement).starts_with(PROGRESS_SQL)
-        {
-            let client_id = ValueRef::Text(client_id.as_bytes());
-            let arguments = [client_id, ValueRef::Integer(*generation), ValueRef::Integer(*id)];
-            if !connection.query(FIND_PROGRESS, &arguments)?.is_empty() {
-                return refuse_push("another request has pushed these changes".to_owned());
-            }
-        }
-        Ok(())
     }
 
     fn check_row_change(
@@ -121,7 +99,7 @@ impl<'a> TursoPush<'a> {
             self.tables.insert(name.to_owned(), table);
         }
         let table = self.tables.get_mut(name).expect("the table has an entry");
-        table.uses_rowid |= change.key.iter().any(|term| term.column.is_none());
+        table.uses_rowid |= change.key.iter().any(|term| term.is_rowid(&table.columns));
         for column in change.assigned_columns.iter().chain(change.iterate_key_columns()) {
             let unused_columns = &table.columns[table.used_column_count..];
             let index = unused_columns.iter().position(|name| name.eq_ignore_ascii_case(column));
@@ -179,6 +157,13 @@ impl Execution<'_> {
         push: &mut TursoPush,
         index: usize,
     ) -> Result<(), Failure> {
+        let (pushes, volume_id) = (&self.engine.unread_pushes, self.volume.get_id());
+        if let Some(client_id) = find_reading_client(push.steps) {
+            self.execute(&push.steps[index].statement)?;
+            return self.with_connection(StatementKind::Query, |connection, _| {
+                pushes.record_read(volume_id, connection, client_id)
+            });
+        }
         let sql = get_text(&push.steps[index].statement);
         let error = match push.error.take() {
             Some(error) => error,
@@ -203,9 +188,18 @@ impl Execution<'_> {
         if index <= MARKER_INDEX || !self.stream.has_open_transaction() {
             return self.execute(statement);
         }
-        self.with_connection(StatementKind::Query, |connection, _| {
-            push.check_before_step(connection, index)
-        })?;
+        if index == MARKER_INDEX + 1 {
+            let (pushes, volume_id) = (&self.engine.unread_pushes, self.volume.get_id());
+            self.with_connection(StatementKind::Query, |connection, _| {
+                pushes.check_and_record_push(volume_id, connection, push.steps)?;
+                check_triggers(connection)?;
+                // The push has the rows that the replica's actions have changed, in any order.
+                Ok(connection.replace_foreign_key_actions()?)
+            })?;
+        }
+        if index + 1 == push.steps.len() {
+            push.check_rowids()?;
+        }
         self.execute(statement)?;
         let sql = get_text(statement);
         match RowChange::parse(sql) {
