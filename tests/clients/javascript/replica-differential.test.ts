@@ -204,7 +204,9 @@ async function runLibsqlProgram(context: TestContext, random: Random): Promise<v
         mayConflict = true;
       }
       // The first pull of two may precede the overtaking commit.
-      const error = await captureError(replica.sync().then(() => hasFault && replica.sync()));
+      const error = await captureError(
+        replica.sync().then(() => (hasFault ? replica.sync() : undefined)),
+      );
       assert(!error || error.includes("WalConflict"), error);
       if (!error) {
         await model.compareTables(queryClient(replica));
