@@ -18,6 +18,8 @@ The file is then checked under it, and those indexes are rebuilt under the defau
 **Open.** One index can be filled under both settings, and not be unique under the default. The first version of this fix rebuilt it under the pragma, also from a dump.
 An independent model tester showed that queries then missed the rows that were written under the default, so that was undone: a refusal is better than a wrong answer.
 No statement can build that index, and SQLite's own check calls it corrupt.
+A later attempt built it without the constraint, and then added `UNIQUE` to the stored definition. A query found all rows, but `integrity_check` reported a non-unique entry, so the file would fail its next import.
+The rows violate the constraint under the default, so an import can only refuse them, or drop a row or the constraint. `dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_like` is expected to fail.
 
 **Prevention.** The authorizer now refuses to write such a table under the pragma (`like_guard.rs`), so only older databases have one, and `db export` warns of it.
 Evaluating the schema's `LIKE` without the pragma was rejected: it would silently change indexes that were always filled under it.

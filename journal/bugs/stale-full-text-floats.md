@@ -16,5 +16,8 @@ An independent model tester of the fix found that 3.40 rounds 0.27% of microseco
 The rebuild can pass the limits on memory, with a document of 11 MB, and on size. Those imports are now refused, as those of FTS3 and FTS5 tables were.
 The first tester's script still fails: it expects a search for the old text of an unchanged float to match, which no index that agrees with this version's deletions can do.
 
-**Open.** With external content, such a float prevents the rebuild, and one that a view has converted is not seen. A rebuild after any mismatch would fill an index that is partial by design.
-A contentless table has nothing to compare. `restored_index_of_external_content_has_the_tokens_of_its_floats` is expected to fail.
+After 0.5.0, a float that a view or a virtual column has converted to a text is found too: external content without a float is hashed under both precisions, which costs two more scans.
+`restored_index_of_external_content_has_the_tokens_of_its_floats` failed before.
+
+**Open.** With external content, a differently rounded float prevents the rebuild: 3.40 gives `1700000000.000175` the text `1700000000.00017`, and this version `1700000000.00018` at 15 digits. A rebuild after any mismatch would fill an index that is partial by design.
+A contentless table has nothing to compare. `restored_index_of_external_content_has_the_tokens_of_a_differently_rounded_float` is expected to fail.

@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 use std::ffi::c_int;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ptr;
 
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
@@ -39,7 +40,22 @@ impl FullTextTable {
         // External content may be unreadable, which does not prevent an import.
         let is_float = |value: ValueRef| matches!(value, ValueRef::Real(_));
         (self.module == "fts4" || (self.module == "fts5" && self.has_content_option))
-            && has_value(connection, &self.name, is_float).unwrap_or(false)
+            && (has_value(connection, &self.name, is_float).unwrap_or(false)
+                || (self.has_content_option && self.has_converted_float(connection)))
+    }
+
+    /// Returns whether a view or a virtual column gives the content a text that depends on the precision.
+    fn has_converted_float(&self, connection: &Connection) -> bool {
+        let hash_content = || {
+            let mut hasher = DefaultHasher::new();
+            has_value(connection, &self.name, |value| {
+                value.as_bytes().ok().hash(&mut hasher);
+                false
+            })
+            .map(|_| hasher.finish())
+            .ok()
+        };
+        hash_content() != run_with_old_precision(connection, hash_content)
     }
 
     /// An index may differ from external content by design, so it is stale only if it agrees under the old precision.
@@ -55,10 +71,7 @@ impl FullTextTable {
         if !self.has_content_option {
             return true;
         }
-        let digit_count = replace_float_digit_count(connection, OLD_FLOAT_DIGIT_COUNT);
-        let result = connection.execute_batch(&check);
-        replace_float_digit_count(connection, digit_count);
-        result.is_ok()
+        run_with_old_precision(connection, || connection.execute_batch(&check)).is_ok()
     }
 
     /// Without a float or a NUL in the table's own content, a mismatch is damage, which a rebuild would hide.
@@ -82,7 +95,7 @@ impl FullTextTable {
 pub(crate) fn has_value(
     connection: &Connection,
     table_name: &str,
-    is_match: impl Fn(ValueRef) -> bool,
+    mut is_match: impl FnMut(ValueRef) -> bool,
 ) -> Result<bool> {
     let query = format!("SELECT * FROM {}", quote_identifier(table_name));
     let mut rows = RawStatement::prepare(connection, query.as_bytes())?;
@@ -94,6 +107,13 @@ pub(crate) fn has_value(
         }
     }
     Ok(false)
+}
+
+fn run_with_old_precision<T>(connection: &Connection, function: impl FnOnce() -> T) -> T {
+    let digit_count = replace_float_digit_count(connection, OLD_FLOAT_DIGIT_COUNT);
+    let result = function();
+    replace_float_digit_count(connection, digit_count);
+    result
 }
 
 /// Returns the previous precision.

@@ -398,15 +398,36 @@ fn dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_
         .expect("known issue: an index that was filled under both settings");
 }
 
+/// Returns the count of matches of `token` after the import of `float`, which SQLite 3.40 has indexed as `indexed_text`.
+fn count_restored_matches(
+    module: &str,
+    float: &str,
+    indexed_text: &str,
+    token: &str,
+) -> Vec<String> {
+    let original = create_database(&format!(
+        "CREATE TABLE c(a); INSERT INTO c VALUES ({float}); CREATE VIEW v AS SELECT rowid, a || ' EUR' AS a FROM c;
+         CREATE VIRTUAL TABLE t USING {module}(a, content=v); INSERT INTO t(rowid, a) VALUES (1, '{indexed_text}')"
+    ));
+    let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
+    query_rows(restored.path(), &format!("SELECT count(*) FROM t WHERE t MATCH '{token}'"))
+}
+
+#[test]
+fn restored_index_of_external_content_has_the_tokens_of_its_floats() {
+    for module in ["fts4", "fts5"] {
+        let rows = count_restored_matches(module, "0.1 + 0.2", "0.3 EUR", "30000000000000004");
+        assert_eq!(rows, ["Integer(1)"], "{module}");
+        // An index that differs from its content by design stays.
+        let rows = count_restored_matches(module, "0.1 + 0.2", "price", "price");
+        assert_eq!(rows, ["Integer(1)"], "{module}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: stale tokens of external content")]
-fn restored_index_of_external_content_has_the_tokens_of_its_floats() {
-    // The indexed text is that of SQLite 3.40.
-    let original = create_database(
-        "CREATE TABLE c(a); INSERT INTO c VALUES (0.1 + 0.2); CREATE VIEW v AS SELECT rowid, a || ' EUR' AS a FROM c;
-         CREATE VIRTUAL TABLE t USING fts5(a, content=v); INSERT INTO t(rowid, a) VALUES (1, '0.3 EUR')",
-    );
-    let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
-    let rows = query_rows(restored.path(), "SELECT count(*) FROM t('30000000000000004')");
+fn restored_index_of_external_content_has_the_tokens_of_a_differently_rounded_float() {
+    let rows =
+        count_restored_matches("fts5", "1700000000.000175", "1700000000.00017 EUR", "000175");
     assert_eq!(rows, ["Integer(1)"], "known issue: stale tokens of external content");
 }
