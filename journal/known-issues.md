@@ -5,6 +5,8 @@
 | Bug | What was tried, and the test |
 |---|---|
 | The memory of idle streams | [memory-of-refused-streams.md](bugs/memory-of-refused-streams.md) |
+| Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
+| An index that cannot be imported; imported full-text indexes of floats | [mixed-like-indexes.md](bugs/mixed-like-indexes.md), [stale-full-text-floats.md](bugs/stale-full-text-floats.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](bugs/page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](bugs/late-duplicate-of-a-keyed-read.md) |
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](bugs/four-small-deviations.md) |
 | Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |

@@ -46,17 +46,39 @@ Earlier patches of these [changed stored values](bugs/sqlite-correction-regressi
 | A virtual JSON column was a string in a query with a window function | The window's table gets a column for its subtype. Of 7,200 random window queries, 4,034 differed from the query without a window, and now none does. A first version marked references only by `Expr.iAgg`, which the parser leaves uninitialized, and crashed |
 | `-0.0` stayed a float if it was a text, or a default that `REPLACE` put in place of NULL | Both are converted like other assigned values. `negative_zero_keeps_its_index_key` now stores its float through `ADD COLUMN` |
 
+## After 0.5.0
+
+Five defects had remained, and commit 41f2eb57 had deleted their expected failures. Each was compared with SQLite's trunk of 2027-01-02.
+
+| Defect | SQLite's trunk | Here |
+|---|---|---|
+| A view's virtual JSON column was a string beside a window function | 6983525cf6 makes it a string without the window too. 68e375825d keeps the subtypes of aggregates | Corrected. The window's table also gets a subtype for a column of a view, a subquery or a virtual table, an aggregate and another window function. Following the trunk would change queries without a window |
+| `CREATE TABLE AS` of a compound stored whole floats that an `UPDATE` made integers | 7dbbf7021b converts them at once. 7113a0429a declares `REAL` if all terms are | Corrected, with the same results. So 3.0 beside a term of integers is stored as 3, as its type `NUM` says. [No type](bugs/untyped-column-from-a-compound.md) had changed comparisons, and `REAL` had rounded integers |
+| A numeric column discarded the text after a NUL. 3.40 keeps it | No fix found in its log | Corrected for stored values and comparisons. An earlier patch had also changed virtual columns, whose indexes then missed the row, so those and the arguments of functions still stop at the NUL |
+| `-0.0` stayed a float in a generated `INTEGER` column, and a `STRICT` table refused it | 002a9ab0b6 converts it everywhere | Corrected, unless the column is virtual and an index evaluates a virtual column. An index on the column itself stays valid, since 0 and -0.0 are equal keys |
+| `start of day` ignores the zone of a time without a date | 38a4bb5154 applies the zone first | Open |
+
+**Tests.** `sqlite_defects/affinity.rs` and `window_keeps_the_json_subtypes_of_views_aggregates_and_json_each` failed before, except the two that guard old keys.
+Of 6,000 random queries, 3,165 differed from the query without a window, and now none does. A first version left 493: it omitted `max` of a JSON column, and added a subtype to an outer query's aggregate in a subquery.
+
+564 files of SQLite's own tests, with 265,000 cases, ran with assertions on all our patches, with and without these corrections and those of [the counters](bugs/virtual-tables-overwrite-counters.md) and
+[bulk statements](bugs/bulk-statements-out-of-memory.md). The same 75 cases fail in both builds, and no other.
+
+**Cost.** Up to two opcodes for each read of a virtual numeric column, and a search for a NUL in each text that becomes a number. An existing index needs `REINDEX` if its expression or condition compares
+a numeric column with a text that has a NUL after its digits.
+
 ## Open
 
-`sqlite_defects/known_issues.rs` has the expected failures.
+`sqlite_defects/known_issues.rs` has the expected failures. Each release must compute the same index keys from a stored row.
 
 | Defect | Why it stays |
 |---|---|
-| `-0.0` stays a float in a generated `INTEGER` column, and in the default of an added column for its older rows | Every release must compute the same index keys from a stored row. A patch converted the generated value, and an index of 0.4.0 on its text then missed the row |
-| A numeric column stores a text with a NUL after its digits as that number. An independent model tester of the operator's tools found it | A patch kept the text, and an index of 0.4.0 on such a virtual column then missed the row |
-| `CREATE TABLE AS` with `CAST(... AS REAL)` in only some terms of a compound, or in a compound subquery, stores whole floats that an `UPDATE` makes integers | A column without a type [changed comparisons](bugs/untyped-column-from-a-compound.md). `REAL` and `NUM` each change values |
-| A virtual JSON column that is read through a view is a string in a query with a window function. An independent model tester of the fixes found it | The correction requires `COLFLAG_VIRTUAL`, which a view's column lacks. No further patch was tried, since earlier ones caused regressions |
-| `start of day` ignores the zone of a time without a date | Its patch changed index keys. Correcting only queries would make an answer depend on its index |
+| `start of day` ignores the zone of a time without a date | The correction is one line. With it, an index of 0.5.0 on `date(a, 'start of day')` missed the row that a scan found, and `integrity_check` failed. Correcting only queries would make a constant differ from the equal indexed value. The wrong result is only a day of the placeholder date 2000-01-01 |
+| `-0.0` stays a float in a virtual column beside an index that evaluates one, and in the default of an added column for its older rows | A patch converted it, and an index of 0.4.0 on its text then missed the row. So creating such an index brings the float back |
+| A virtual numeric column stops at a NUL. An independent model tester of the operator's tools found it | Any index on the column has the number, and a `STRICT` table could no longer read the row. No stored data is lost |
+
+A full correction has to rebuild those indexes once, and to record that in each database. SQLite's file has no field for it but the header's reserved bytes, which must be zero.
+The next upgrade of SQLite brings two of these changes, and will need that mechanism.
 
 SQLite's history has further fixes that were not tried here: for deliberately corrupt files, and for sorts of over 120 indexed expressions, which did not reproduce.
 An upgrade to the next release of SQLite should bring them.

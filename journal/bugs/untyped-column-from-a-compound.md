@@ -8,4 +8,4 @@
 
 **Fix.** That part is undone, and the column is `NUM` as in 0.4.0.
 
-**Tests.** `table_from_a_compound_with_a_cast_has_a_numeric_affinity`. `table_from_a_compound_of_floats_and_integers_keeps_its_values` is expected to fail.
+**Tests.** `table_from_a_compound_with_a_cast_has_a_numeric_affinity`. The whole floats were [corrected later](../sqlite-wrong-answers.md#after-050).

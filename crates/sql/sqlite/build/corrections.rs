@@ -157,8 +157,39 @@ const WRITES: &[Patch] = &[
     // CREATE TABLE AS declares a CAST in a compound as NUM, but stores whole floats, which any UPDATE then converts.
     patch_unique(
         "p->nCol = p->nNVCol = pSelTab->nCol;",
-        "flotillaResolveCompoundTypes(pSelTab, pSelect); $0",
+        "for(Column *column = pSelTab->aCol; column < pSelTab->aCol + pSelTab->nCol; column++){
+           if( column->affinity==SQLITE_AFF_FLEXNUM ) column->affinity = SQLITE_AFF_NUMERIC;
+         } $0",
     ),
+    // If all terms are REAL, so is the column, and its whole floats stay floats.
+    patch_unique(
+        "pCol->affinity = SQLITE_AFF_FLEXNUM;",
+        "if( !flotillaAreAllTermsReal(pSelect, i) ) $0",
+    ),
+    // A generated column keeps -0.0 too. CREATE INDEX fills its index before the table lists it.
+    patch(
+        "void sqlite3ExprCodeGeneratedColumn(\n",
+        "if( (pCol->colFlags & COLFLAG_VIRTUAL)!=0",
+        "flotillaCodeGeneratedConversion(pParse, pTab, pCol, regOut); $0",
+    ),
+    patch_unique("int iSelfTab; ", "$0 int flotillaFillsDependentIndex;"),
+    patch_unique(
+        "sqlite3GenerateIndexKey(pParse,pIndex,iTab,regRecord,0,&iPartIdxLabel,0,0);",
+        "pParse->flotillaFillsDependentIndex = flotillaEvaluatesVirtualColumn(pParse, pIndex);
+         $0 pParse->flotillaFillsDependentIndex = 0;",
+    ),
+    // A numeric affinity discards the text after a NUL. A function still reads such a prefix, since its result can be a key.
+    patch_unique(
+        "static void applyNumericAffinity(Mem *pRec, int bTryForInt){",
+        "#define applyNumericAffinity(value, prefersInteger) flotillaApplyNumericAffinity(value, prefersInteger, 0)
+         static void flotillaApplyNumericAffinity(Mem *pRec, int bTryForInt, int stopsAtNul){",
+    ),
+    patch(
+        "static void flotillaApplyNumericAffinity(",
+        "if( rc&0x10 ) return;",
+        "$0 if( !stopsAtNul && flotillaContainsNul(pRec) ) return;",
+    ),
+    patch_unique("applyNumericAffinity(pMem, 0);", "flotillaApplyNumericAffinity(pMem, 0, 1);"),
 ];
 
 const CODE_INDEX_CONDITION: &str =
@@ -314,6 +345,9 @@ const SCHEMA_EXPRESSIONS: &[Patch] = &[
     ),
 ];
 
+const KEEP_COUNTERS: &str = "{ i64 lastRowid = db->lastRowid, changeCount = db->nChange;
+    $0 db->lastRowid = lastRowid; db->nChange = changeCount; }";
+
 const VIRTUAL_TABLES: &[Patch] = &[
     // A write of one row has no statement journal, so nothing would undo the module's earlier changes.
     // FTS3's nested flush must get none: it would open the caller's savepoint first, whose rollback then undoes the flush.
@@ -336,12 +370,13 @@ const VIRTUAL_TABLES: &[Patch] = &[
         "$0 && (rc==SQLITE_CONSTRAINT || rc==SQLITE_CONSTRAINT_PRIMARYKEY || rc==SQLITE_CONSTRAINT_ROWID
                 || (pOp->p5!=OE_Ignore && pOp->p5!=OE_Fail))",
     ),
-    // A statement's savepoint makes a module flush with statements of its own, before the caller's expressions run.
-    patch_unique(
-        "rc = xMethod(pVTab->pVtab, iSavepoint);",
-        "i64 lastRowid = db->lastRowid, changeCount = db->nChange;
-         $0 db->lastRowid = lastRowid; db->nChange = changeCount;",
-    ),
+    // These methods of a module write with statements of their own, which set `last_insert_rowid()` and `changes()`.
+    patch_unique("rc = xMethod(pVTab->pVtab, iSavepoint);", KEEP_COUNTERS),
+    patch_unique("rc = pModule->xUpdate(pVtab, nArg, apArg, &rowid);", KEEP_COUNTERS),
+    patch_unique("rc = pModule->xFilter(pVCur, iQuery, pOp->p4.z, nArg, apArg);", KEEP_COUNTERS),
+    patch_unique("rc = pVtab->pModule->xRename(pVtab, pName->z);", KEEP_COUNTERS),
+    patch_unique("rc = xConstruct(db, pMod->pAux, nArg, azArg, &pVTable->pVtab, &zErr);", KEEP_COUNTERS),
+    patch("(x = pVtab->pModule->xSync)!=0", "rc = x(pVtab);", KEEP_COUNTERS),
     // INSERT ... SELECT first collects its rows if it reads its own table, as it may through these modules.
     patch_unique(
         "pOp->opcode==OP_VOpen && pOp->p4.pVtab==pVTab",

@@ -12,6 +12,7 @@ struct sqlite3_vfs;
 struct Column;
 struct Expr;
 struct FKey;
+struct Index;
 struct ExprList;
 struct Module;
 struct Pager;
@@ -19,6 +20,8 @@ struct Parse;
 struct Select;
 struct SrcList;
 struct Table;
+struct Vdbe;
+struct VdbeSorter;
 struct Walker;
 struct yyStackEntry;
 
@@ -123,12 +126,20 @@ static int flotillaNeedsColumnSubtype(struct Expr *expression);
 static int flotillaAppendSubtype(struct Parse *parse, struct ExprList **list, struct Expr *expression);
 static void flotillaRunOperation(struct sqlite3 *db, int operation, struct sqlite3_value *value);
 static void flotillaCodeZeroConversion(struct Parse *parse, struct Table *table, int columnIndex, int firstRegister);
-static void flotillaResolveCompoundTypes(struct Table *table, struct Select *select);
+static void flotillaCodeGeneratedConversion(struct Parse*, struct Table*, struct Column*, int valueRegister);
+static int flotillaEvaluatesVirtualColumn(struct Parse *parse, struct Index *index);
+static int flotillaContainsNul(const struct sqlite3_value *text);
+static int flotillaAreAllTermsReal(struct Select *firstTerm, int columnIndex);
 static int flotillaHasShadowConstraints(struct sqlite3 *db, struct Table *table);
 static int flotillaCodeReturnedRow(struct Parse *parse, struct Table *table, int rowidRegister);
+static void flotillaCodeSpillState(struct Parse *parse, int rowSetRegister);
+static int flotillaCodeRowSetSpill(struct Parse *parse, int rowSetRegister, int keyRegister);
+static void flotillaCodeSpilledLoopStart(struct Vdbe *vdbe, int rowSetRegister, int keyRegister, int cursor);
+static void flotillaCodeSpilledLoopEnd(struct Vdbe *vdbe, int rowSetRegister, int loopAddress, int cursor);
+static int flotillaReduceRuns(struct VdbeSorter *sorter);
 
 /* The operations of `flotillaRunOperation`. SQLite does not use P2 of this opcode. */
-enum { FLOTILLA_EXPIRE_JSON_EDITS = 1, FLOTILLA_CONVERT_ZERO, FLOTILLA_NORMALIZE_KEY };
+enum { FLOTILLA_EXPIRE_JSON_EDITS = 1, FLOTILLA_CONVERT_ZERO, FLOTILLA_CONVERT_PREFIX, FLOTILLA_NORMALIZE_KEY };
 #define FLOTILLA_ADD_OPERATION(vdbe, operation, valueRegister) sqlite3VdbeAddOp2(vdbe, OP_ClrSubtype, valueRegister, operation)
 
 /* A stored column is computed once. An index key, an index's condition or a virtual column is recomputed from its row. */
@@ -155,12 +166,14 @@ enum { FLOTILLA_STORED_EXPRESSION = 1, FLOTILLA_RECOMPUTED_EXPRESSION };
 #define FLOTILLA_WINDOW_TABLE 0x20000000
 
 #include "sqlite3.c"
+#include "affinity.c"
 #include "depth.c"
 #include "fingerprint.c"
 #include "libsql.c"
 #include "prefetch.c"
 #include "schema_expressions.c"
 #include "schema_queries.c"
+#include "spilling.c"
 
 /* After a stop, `workBudget` stays negative, so every later FLOTILLA_CHARGE of the statement is true too. */
 static int flotillaCheckProgress(sqlite3 *db){
@@ -290,34 +303,12 @@ static void flotillaRunOperation(sqlite3 *db, int operation, Mem *value){
       if( value->flags & MEM_Str ) applyAffinity(value, SQLITE_AFF_NUMERIC, ENC(db));
       if( (value->flags & MEM_Real) && value->u.r==0 ) sqlite3VdbeMemSetInt64(value, 0);
       break;
+    case FLOTILLA_CONVERT_PREFIX:
+      if( sqlite3_value_type(value)==SQLITE_TEXT ) flotillaApplyNumericAffinity(value, 1, 1);
+      break;
     case FLOTILLA_NORMALIZE_KEY:
       flotillaNormalizeKey(db, value);
       break;
-  }
-}
-
-/* Converts -0.0 to 0 in a column of a new row, if that column stores other whole floats as integers. */
-static void flotillaCodeZeroConversion(Parse *parse, Table *table, int columnIndex, int firstRegister){
-  Column *column = &table->aCol[columnIndex];
-  if( !IsOrdinaryTable(table) || columnIndex==table->iPKey || (column->colFlags & COLFLAG_GENERATED) ) return;
-  if( column->affinity!=SQLITE_AFF_INTEGER && column->affinity!=SQLITE_AFF_NUMERIC ) return;
-  int valueRegister = firstRegister + sqlite3TableColumnToStorage(table, columnIndex);
-  FLOTILLA_ADD_OPERATION(parse->pVdbe, FLOTILLA_CONVERT_ZERO, valueRegister);
-}
-
-/* Replaces FLEXNUM, which no declared type has, in the columns of CREATE TABLE AS. */
-static void flotillaResolveCompoundTypes(Table *table, Select *select){
-  for(int index = 0; index < table->nCol; index++){
-    int isFirstReal = 0, areAllReal = 1;
-    if( table->aCol[index].affinity!=SQLITE_AFF_FLEXNUM ) continue;
-    for(Select *term = select; term; term = term->pPrior){
-      char affinity = sqlite3ExprAffinity(term->pEList->a[index].pExpr);
-      /* A compound in a subquery may have floats too. */
-      isFirstReal = affinity>=SQLITE_AFF_REAL;
-      areAllReal &= affinity==SQLITE_AFF_REAL;
-    }
-    /* No type keeps both whole floats and integers, and also compares with texts as a number. */
-    table->aCol[index].affinity = areAllReal ? SQLITE_AFF_REAL : isFirstReal ? SQLITE_AFF_FLEXNUM : SQLITE_AFF_NUMERIC;
   }
 }
 

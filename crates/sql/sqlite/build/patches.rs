@@ -301,6 +301,33 @@ pub const PATCHES: &[Patch] = &[
         "rc = sqlite3JournalOpen(pPager->pVfs, 0, pPager->sjfd, flags, nStmtSpill);",
         "$0 if( nStmtSpill<0 ) flotillaLimitJournal(pPager->pVfs, pPager->sjfd);",
     ),
+    // A DELETE with a foreign key or a trigger first collects its rowids: see spilling.c.
+    patch_unique("sqlite3VdbeAddOp2(v, OP_Null, 0, iRowSet);", "flotillaCodeSpillState(pParse, iRowSet);"),
+    patch_unique(
+        "sqlite3VdbeAddOp2(v, OP_RowSetAdd, iRowSet, iKey);",
+        "$0 iEphCur = flotillaCodeRowSetSpill(pParse, iRowSet, iKey);",
+    ),
+    patch_unique(
+        "addrLoop = sqlite3VdbeAddOp3(v, OP_RowSetRead, iRowSet, 0, iKey);",
+        "flotillaCodeSpilledLoopStart(v, iRowSet, iKey, iEphCur); $0",
+    ),
+    patch(
+        "addrLoop = sqlite3VdbeAddOp3(v, OP_RowSetRead, iRowSet, 0, iKey);",
+        "sqlite3VdbeGoto(v, addrLoop);\n      sqlite3VdbeJumpHere(v, addrLoop);",
+        "$0 flotillaCodeSpilledLoopEnd(v, iRowSet, addrLoop, iEphCur);",
+    ),
+    // A sorter sums the largest row of each run, which its merge may hold at once.
+    patch_unique("struct SortSubtask {", "$0 i64 flotillaMergeBytes;"),
+    patch_unique(
+        "vdbePmaWriteVarint(&writer, pList->szPMA);",
+        "$0 int maxRowBytes = 0;
+         for(p=pList->pList; p; p=p->u.pNext) maxRowBytes = MAX(maxRowBytes, p->nVal);
+         pTask->flotillaMergeBytes += maxRowBytes;",
+    ),
+    patch_unique(
+        "rc = vdbeSorterMergeTreeBuild(pSorter, &pMain);",
+        "rc = flotillaReduceRuns(pSorter); if( rc==SQLITE_OK ) $0",
+    ),
     // The VFS has each page as it was before the transaction, so the main file's journal has only page numbers.
     patch_unique("struct Pager {", "$0 u8 flotillaOmitsJournalPages;"),
     patch_unique("((pPager->pageSize) + 8)", "(pPager->flotillaOmitsJournalPages ? 4 : $0)"),

@@ -86,13 +86,26 @@ static void flotillaCodeSubtypeCopy(Parse *parse, int sourceRegister, int target
   sqlite3VdbeJumpHere(vdbe, comparisonAddress);
 }
 
+/* Returns whether `expression`, which a window's table stores, can have a subtype. */
+static int flotillaMayHaveSubtype(Parse *parse, Expr *expression){
+  /* `min` and `max` keep their argument's. An aggregate of an outer query has none without a window either. */
+  if( expression->op==TK_AGG_FUNCTION ) return expression->op2==0;
+  if( expression->op!=TK_COLUMN ) return sqlite3ExprCanReturnSubtype(parse, expression);
+  Table *table = expression->y.pTab;
+  /* A column of a view or a subquery may yet be replaced by a virtual column. `json_each` also sets subtypes. */
+  return flotillaNeedsColumnSubtype(expression) || (table && (!IsOrdinaryTable(table) || (table->tabFlags & TF_Ephemeral)));
+}
+
 /* Returns the index of `subtype(expression)` in `*list`, which it appends if necessary, or -1 if no function reads it. */
 static int flotillaAppendSubtype(Parse *parse, ExprList **list, Expr *expression){
-  if( expression->op!=TK_COLUMN || !flotillaNeedsColumnSubtype(expression) ) return -1;
+  if( !ExprHasProperty(expression, EP_SubtArg) || !flotillaMayHaveSubtype(parse, expression) ) return -1;
   if( (*list)->nExpr>=SQLITE_MAX_COLUMN ) return -1;
   Token name;
   sqlite3TokenInit(&name, "subtype");
-  ExprList *arguments = sqlite3ExprListAppend(parse, 0, sqlite3ExprDup(parse->db, expression, 0));
+  Expr *argument = sqlite3ExprDup(parse->db, expression, 0);
+  /* The window's subquery resolves an aggregate again. */
+  if( argument && argument->op==TK_AGG_FUNCTION ) argument->op = TK_FUNCTION;
+  ExprList *arguments = sqlite3ExprListAppend(parse, 0, argument);
   Expr *call = sqlite3ExprFunction(parse, arguments, &name, 0);
   if( call ) call->w.iOfst = 0;
   for(int index = 0; index < (*list)->nExpr; index++){

@@ -67,10 +67,18 @@ struct Fixture {
 }
 
 fn create_fixture(quota_bytes: usize, spill_threshold_bytes: usize) -> Fixture {
+    create_fixture_with_memory(quota_bytes, spill_threshold_bytes, 6 * MIB)
+}
+
+fn create_fixture_with_memory(
+    quota_bytes: usize,
+    spill_threshold_bytes: usize,
+    memory_bytes: usize,
+) -> Fixture {
     let faults = Arc::<Faults>::default();
     let space =
         ScratchSpace::new(TestDisk(faults.clone()), quota_bytes as u64, spill_threshold_bytes);
-    let memory = MemoryLimits { max_bytes_per_database: 6 * MIB, ..Default::default() };
+    let memory = MemoryLimits { max_bytes_per_database: memory_bytes, ..Default::default() };
     let client = create_client(EngineConfig {
         memory,
         scratch_space: Some(space.clone()),
@@ -111,6 +119,37 @@ fn statements_that_exceed_the_memory_limit_succeed() {
     let mut client = client.open_stream();
     assert_eq!(client.execute(COUNT_UPDATED), "24000");
     assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+    wait_until(|| space.get_used_bytes() == 0);
+}
+
+/// The rowids would occupy 17 MB, in a statement of its own and in a cascade.
+#[test]
+fn delete_with_a_foreign_key_exceeds_the_memory_limit() {
+    for sql in ["DELETE FROM events WHERE user_id = 1", "DELETE FROM users WHERE id = 1"] {
+        let Fixture { mut client, .. } = create_fixture_with_memory(1024 * MIB, MIB, 12 * MIB);
+        client.execute_all(&[
+            "CREATE TABLE users(id INTEGER PRIMARY KEY)",
+            "CREATE TABLE events(user_id REFERENCES users ON DELETE CASCADE)",
+            "INSERT INTO users VALUES (0), (1)",
+            "INSERT INTO events SELECT value % 100000 > 0 FROM generate_series(1, 700000)",
+            sql,
+        ]);
+        assert_eq!(client.execute("SELECT count(*), max(user_id) FROM events"), "7,0", "{sql}");
+    }
+}
+
+/// Each row is a run of the sorter, and needs a buffer of 2 MiB in a merge.
+#[test]
+fn sort_of_large_rows_exceeds_the_memory_limit() {
+    let Fixture { mut client, space, .. } = create_fixture_with_memory(1024 * MIB, MIB, 64 * MIB);
+    client.execute_all(&[
+        "CREATE TABLE photos(number, data CHECK (length(data) = 1100000 + number))",
+        "INSERT INTO photos SELECT value, zeroblob(1100000 + value) FROM generate_series(0, 48) ORDER BY value % 7",
+    ]);
+    let mut numbers: Vec<usize> = (0..49).collect();
+    numbers.sort_by_key(|number| number % 7);
+    let expected_rows: Vec<_> = numbers.iter().map(usize::to_string).collect();
+    assert_eq!(client.execute("SELECT number FROM photos"), expected_rows.join(";"));
     wait_until(|| space.get_used_bytes() == 0);
 }
 

@@ -1,5 +1,6 @@
 //! SQLite's own defects. `build/corrections.rs` of `flotilla-sqlite` has the corrections.
 
+mod affinity;
 mod compatibility;
 mod known_issues;
 mod queries;

@@ -234,3 +234,26 @@ fn virtual_column_is_json_in_a_window() {
         }
     }
 }
+
+#[test]
+fn window_keeps_the_json_subtypes_of_views_aggregates_and_json_each() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(n, list AS (json_array(n)))",
+        "CREATE VIEW item_view AS SELECT * FROM items",
+        INSERT,
+    ]);
+    for (argument, source) in [
+        ("list", "item_view"),
+        ("list", "(SELECT * FROM item_view)"),
+        ("value", "json_each('[[1]]')"),
+        ("json_group_array(n)", "items GROUP BY n"),
+        ("max(list)", "items"),
+        ("json_group_array(n) OVER (ORDER BY n)", "items"),
+    ] {
+        let sql = format!("SELECT json_array({argument}) FROM {source}");
+        assert_eq!(client.execute(&sql), "[[1]]", "{sql}");
+        let sql = format!("SELECT count(*) OVER (), json_array({argument}) FROM {source}");
+        assert_eq!(client.execute(&sql), "1,[[1]]", "{sql}");
+    }
+}

@@ -477,3 +477,29 @@ fn rtree_with_an_auxiliary_column_reports_a_failed_compilation() {
     client.execute_all(&["DROP TABLE reviews", insert]);
     assert_eq!(client.execute("SELECT name FROM places WHERE id = 1"), "a");
 }
+
+#[test]
+fn statements_of_a_module_change_no_counter() {
+    for module in ["fts3", "fts4", "fts5", "rtree"] {
+        let mut client = Client::new();
+        let definition = format!("USING {module}(id, low, high)");
+        client.execute_all(&[&format!("CREATE VIRTUAL TABLE search {definition}"), "BEGIN"]);
+        for (sql, expected_counters) in [
+            (
+                "INSERT INTO search(rowid, id, low, high) VALUES (5, 5, 1, 2), (6, 6, 1, 2), (7, 7, 1, 2)",
+                "7,3",
+            ),
+            ("COMMIT", "7,3"),
+            ("UPDATE search SET high = 3 WHERE rowid < 7", "7,2"),
+            ("BEGIN", "7,2"),
+            ("DELETE FROM search WHERE rowid < 7", "7,2"),
+            ("ALTER TABLE search RENAME TO renamed", "7,2"),
+            (&format!("CREATE VIRTUAL TABLE other {definition}"), "7,2"),
+            ("COMMIT", "7,2"),
+        ] {
+            client.execute(sql);
+            let counters = client.execute("SELECT last_insert_rowid(), changes()");
+            assert_eq!(counters, expected_counters, "{module}: {sql}");
+        }
+    }
+}
