@@ -15,6 +15,9 @@ use tower::{BoxError, Service};
 
 use super::connection::CONNECT_TIMEOUT;
 
+/// They share `CONNECT_TIMEOUT`, and an eighth of that is less than the round trip to a distant region.
+const MAX_ADDRESSES_PER_FAMILY: usize = 2;
+
 /// Returns a host's last answer at once, whatever its age, and refreshes it in the background.
 #[derive(Clone, Debug, Default)]
 pub(super) struct CachingResolver {
@@ -50,7 +53,11 @@ impl CachingResolver {
         addresses.shuffle(&mut rand::rng());
         // A missing route fails at once for IPv4, but often times out for IPv6.
         addresses.sort_by_key(IpAddr::is_ipv6);
-        Ok(addresses)
+        let families = addresses.chunk_by(|first, second| first.is_ipv6() == second.is_ipv6());
+        Ok(families
+            .flat_map(|family| family.iter().take(MAX_ADDRESSES_PER_FAMILY))
+            .copied()
+            .collect())
     }
 
     async fn update_answer(

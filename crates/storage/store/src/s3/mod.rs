@@ -22,7 +22,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use http::header::{CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG, IF_NONE_MATCH, RANGE};
+use http::header::{
+    CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG, IF_NONE_MATCH, RANGE,
+    TRANSFER_ENCODING,
+};
 use http::request::Builder;
 use http::{HeaderName, Method, Response, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
@@ -47,7 +50,7 @@ struct S3Backend {
     signer: RenewingSigner,
     prefix: String,
     /// A directory bucket lists in no order, and refuses `start-after`.
-    is_express: bool,
+    is_directory_bucket: bool,
     has_quoted_e_tags: OnceLock<bool>,
     /// The Unix time of the `Date` header of the last GET, or 0.
     server_time_seconds: AtomicU64,
@@ -178,7 +181,7 @@ impl StoreBackend for S3Backend {
     ) -> Result<Vec<ObjectEntry>, StoreError> {
         let (prefix, mut token, mut entries) =
             (self.format_full_key(prefix), String::new(), Vec::new());
-        let can_skip = !self.is_express && !start_after.is_empty();
+        let can_skip = !self.is_directory_bucket && !start_after.is_empty();
         let first_key = if can_skip { self.format_full_key(start_after) } else { String::new() };
         loop {
             let parameters = [
@@ -266,8 +269,11 @@ fn check_extent(response: &Response<Bytes>, range: Option<Range<u64>>) -> Result
         Some((first.parse::<u64>().ok()?, rest.split_once('/')?.1.parse::<u64>().ok()?))
     };
     let is_complete = match (&range, response.status()) {
-        // Without a length, a closed connection would look like the end of the object.
-        (None, StatusCode::OK) => response.headers().contains_key(CONTENT_LENGTH),
+        // Without a length or a last chunk, a closed connection would look like the end of the object.
+        (None, StatusCode::OK) => match get_header(response, TRANSFER_ENCODING) {
+            Some(encoding) => encoding.eq_ignore_ascii_case("chunked"),
+            None => response.headers().contains_key(CONTENT_LENGTH),
+        },
         (Some(range), StatusCode::PARTIAL_CONTENT) => {
             parse_content_range().is_some_and(|(first, size)| {
                 first == range.start && first + response.body().len() as u64 == range.end.min(size)

@@ -122,8 +122,9 @@ fn create_backend(
     let connector = Connector::new(&bucket_url, ca_bundle, resolver, &Matcher::from_env(), check);
     let pool = ConnectionPool::new(connector.map_err(convert_error)?);
     let client = Arc::new(BucketClient { endpoint: Endpoint::new(&bucket_url), pool });
+    let is_directory_bucket = strip_express_suffix(bucket).is_some();
     // Only AWS has sessions.
-    let is_express = settings.endpoint.is_none() && strip_express_suffix(bucket).is_some();
+    let is_express = is_directory_bucket && is_aws_url(&bucket_url);
     let factory = SignerFactory {
         credentials,
         scope: SigningScope {
@@ -136,7 +137,7 @@ fn create_backend(
         client,
         signer: RenewingSigner::new(factory),
         prefix: prefix.clone(),
-        is_express,
+        is_directory_bucket,
         has_quoted_e_tags: Default::default(),
         server_time_seconds: 0.into(),
     })
@@ -144,6 +145,10 @@ fn create_backend(
 
 pub(crate) fn strip_express_suffix(bucket: &str) -> Option<&str> {
     EXPRESS_SUFFIXES.iter().find_map(|suffix| bucket.strip_suffix(suffix))
+}
+
+fn is_aws_url(url: &Url) -> bool {
+    url.domain().is_some_and(|host| host.ends_with(".amazonaws.com"))
 }
 
 fn find_bucket_url(
@@ -173,15 +178,15 @@ fn find_bucket_url(
         }
     };
     // With an endpoint the bucket goes in the path, but S3 Express accepts it only in the host.
-    if strip_express_suffix(bucket).is_some()
-        && url.domain().is_some_and(|host| host.ends_with(".amazonaws.com"))
-    {
+    let is_express = strip_express_suffix(bucket).is_some() && is_aws_url(&url);
+    // That prefix also begins the FIPS and dual-stack hosts of a zone.
+    if is_express && !url.domain().is_some_and(|host| host.starts_with("s3express-")) {
         return Err(S3SettingsError(format!(
             "the endpoint of the S3 Express bucket {bucket} follows from its name and region: \
              unset AWS_ENDPOINT_URL"
         )));
     }
-    if settings.uses_virtual_host {
+    if settings.uses_virtual_host || is_express {
         let host = url.domain().map(|domain| format!("{bucket}.{domain}")).ok_or_else(|| {
             convert_error("virtual-hosted addressing needs an endpoint with a host name")
         })?;
@@ -254,6 +259,12 @@ mod tests {
             ("b", None, true, "https://b.s3.r.amazonaws.com/"),
             ("b--z--x-s3", None, false, "https://b--z--x-s3.s3express-z.r.amazonaws.com/"),
             ("b--z--x-s3", Some("http://host:1"), false, "http://host:1/b--z--x-s3"),
+            (
+                "b--z--x-s3",
+                Some("https://s3express-fips-z.r.amazonaws.com"),
+                false,
+                "https://b--z--x-s3.s3express-fips-z.r.amazonaws.com/",
+            ),
             ("b", Some("https://host/base/"), false, "https://host/base/b"),
             ("b", Some("https://host"), true, "https://b.host/"),
         ] {

@@ -109,3 +109,17 @@ async fn changed_address_replaces_the_last_answer() {
         timeout(TIMEOUT, wait_for_address).await.unwrap();
     }
 }
+
+/// The addresses of a family share the connect timeout, and S3 has eight.
+#[tokio::test]
+async fn connection_tries_two_addresses_of_each_family() {
+    let resolver = CachingResolver::default();
+    let addresses = (1..=8).flat_map(|index| [format!("127.0.0.{index}"), format!("::{index}")]);
+    resolver
+        .answers
+        .lock()
+        .insert("store".into(), addresses.map(|text| text.parse().unwrap()).collect());
+    let _no_refresh = resolver.refresh_lock.lock().await;
+    let addresses = resolver.clone().get_addresses("store".into()).await.unwrap();
+    assert_eq!(Vec::from_iter(addresses.iter().map(IpAddr::is_ipv6)), [false, false, true, true]);
+}

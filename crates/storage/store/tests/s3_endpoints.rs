@@ -1,0 +1,85 @@
+//! Endpoints that are right by the specifications, and unlike the test store.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{StatusCode, Uri};
+use flotilla_store::{S3Credentials, S3Settings, StoreBackend, StoreError, create_s3_backends};
+use futures::stream;
+use tokio::net::TcpListener;
+
+fn create_backend(store_url: &str, endpoint: String) -> Arc<dyn StoreBackend> {
+    let credentials = S3Credentials::Static {
+        access_key_id: "test".into(),
+        secret_access_key: "secret-key".into(),
+        session_token: None,
+    };
+    let settings = S3Settings::new(Some(endpoint), None, credentials);
+    create_s3_backends(store_url, &settings).unwrap().background
+}
+
+async fn connect_router(store_url: &str, router: Router) -> Arc<dyn StoreBackend> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    create_backend(store_url, endpoint)
+}
+
+#[tokio::test]
+async fn chunked_object_is_read_only_if_it_is_complete() {
+    let send_chunks = async |uri: Uri| {
+        let last_chunk =
+            if uri.path().ends_with("whole") { Ok("b") } else { Err("the proxy has failed") };
+        Body::from_stream(stream::iter([Ok("a"), last_chunk]))
+    };
+    let backend = connect_router("s3://bucket", Router::new().fallback(send_chunks)).await;
+    assert_eq!(backend.get("whole", None).await.unwrap().bytes, "ab");
+    assert!(backend.get("cut", None).await.is_err());
+}
+
+#[tokio::test]
+async fn directory_bucket_behind_an_endpoint_gets_no_start_after() {
+    let list_objects = async |uri: Uri| match uri.query().unwrap().contains("start-after") {
+        true => Err(StatusCode::NOT_IMPLEMENTED),
+        false => Ok("<ListBucketResult><IsTruncated>false</IsTruncated>\
+            <Contents><Key>log/2</Key><Size>1</Size></Contents>\
+            <Contents><Key>log/1</Key><Size>1</Size></Contents></ListBucketResult>"),
+    };
+    let backend = connect_router("s3://log--az1--x-s3", Router::new().fallback(list_objects)).await;
+    let entries = backend.list_after("log/", "log/1").await.unwrap();
+    assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.key)), ["log/2"]);
+}
+
+/// A start gives up on a misconfigured store after eight attempts, and waits for one that does not answer.
+#[tokio::test]
+async fn silent_tls_handshake_is_no_misconfiguration() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let backend =
+        create_backend("s3://bucket", format!("https://{}", listener.local_addr().unwrap()));
+    let error = backend.get("key", None).await.unwrap_err();
+    assert!(matches!(error, StoreError::Unanswered(_)), "{error:?}");
+}
+
+/// Each handshake costs a small store as much as ten requests, so a burst of them keeps it overloaded.
+#[tokio::test]
+#[should_panic(expected = "known issue: handshakes in progress have no limit")]
+async fn slow_store_gets_a_bounded_number_of_handshakes() {
+    const REQUEST_COUNT: usize = 120;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let backend =
+        create_backend("s3://bucket", format!("https://{}", listener.local_addr().unwrap()));
+    let mut sockets = Vec::new();
+    let accept_connections = async {
+        loop {
+            sockets.push(listener.accept().await.unwrap());
+        }
+    };
+    let requests = (0..REQUEST_COUNT).map(|_| Box::pin(backend.get("key", None)));
+    tokio::select! {
+        biased;
+        () = accept_connections => {}
+        _ = futures::future::select_all(requests) => {}
+    }
+    assert!(sockets.len() < REQUEST_COUNT / 2, "known issue: handshakes in progress have no limit");
+}
