@@ -13,6 +13,6 @@ We did not apply the statement timeout between chunks. A dump scans a table once
 
 **Not covered.** `top` and `cpu_time_ms` do not show this work.
 
-**Tests.** `dump_ends_with_a_cancellation_a_revocation_a_block_and_a_deletion` and `dumps_of_one_database_leave_a_slot_to_others`.
+**Tests.** `dump_ends_with_a_cancellation_a_revocation_a_block_and_a_deletion` and `dumps_of_one_database_leave_a_slot_to_others`. `export_is_refused_if_its_token_expires_in_the_queue` now fills the queue with one download instead of two.
 
 **Cost.** One request a second for each such export. A second export of one database waits for the first.

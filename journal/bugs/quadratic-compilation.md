@@ -14,5 +14,5 @@
 the terms of an `EXCEPT` for each column of a condition, from 0.4.0. They ran for 37 and 45 s under a timeout of 2 s. Both now charge each step, and still take quadratic time until the timeout.
 `searches_of_virtual_columns_and_compound_terms_check_their_progress` failed before.
 
-**Open.** A new connection parses its schema before it has a deadline, which took 21 s for a crafted one. A prototype with a deadline stopped at the timeout on a real node, but so did `DROP TABLE`, which left the database unusable. It was not kept.
-`opening_a_connection_stops_at_the_timeout` is expected to fail.
+**A new connection** parsed its schema before it had a deadline, which took 21 s for a crafted one. A first prototype was not kept, because `DROP TABLE` then timed out too. The parse now has the request's deadline, but at least
+`--statement-timeout`. So only a schema that takes longer than that fails each request, and a higher `statement_timeout_ms` lets its tenant drop it. `opening_a_connection_stops_at_the_timeout` was expected to fail before.

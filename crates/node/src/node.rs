@@ -198,6 +198,7 @@ impl Node {
 
     /// Seals this incarnation and stops it. Call it after `drain`, once no request is in progress.
     pub async fn leave(self: &Arc<Self>) {
+        self.stop_remaining_shards().await;
         if self.runtime.run_with_timeout(LEAVE_TIMEOUT, self.cluster.seal_own_log()).await.is_none()
         {
             tracing::warn!(

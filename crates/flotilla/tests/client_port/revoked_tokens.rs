@@ -87,19 +87,16 @@ async fn export_is_refused_if_its_token_expires_in_the_queue() {
     let path = "/v1/namespaces/app/export";
     let token = create_token(&client, "app", json!({"access": "ro"})).await;
     let head = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
-    let mut stalled_downloads = Vec::new();
-    for _ in 0..2 {
-        let mut socket = TcpStream::connect(cluster.get_node(0).client_address).await.unwrap();
-        socket.write_all(head.as_bytes()).await.unwrap();
-        socket.read_u8().await.unwrap();
-        stalled_downloads.push(socket);
-    }
+    let mut stalled_download =
+        TcpStream::connect(cluster.get_node(0).client_address).await.unwrap();
+    stalled_download.write_all(head.as_bytes()).await.unwrap();
+    stalled_download.read_u8().await.unwrap();
     let token =
         create_token(&client, "app", json!({"access": "ro", "expires_in_seconds": 2})).await;
     let client = client.with_token(Some(&token));
     let (response, ()) = tokio::join!(client.send_request("GET", path, &[], ""), async {
         tokio::time::sleep(Duration::from_secs(4)).await;
-        drop(stalled_downloads);
+        drop(stalled_download);
     });
     let response = response.unwrap();
     assert_eq!(response.status, 401);

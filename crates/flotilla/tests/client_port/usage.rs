@@ -210,6 +210,35 @@ async fn failed_requests_count_in_the_usage_the_metrics_and_top() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn abandoned_query_counts_its_rows() {
+    let config = configure_cluster(1).with_node_flag("--statement-timeout", "10m");
+    let (_cluster, client) = start_cluster(config).await;
+    let insert = "INSERT INTO items SELECT value FROM generate_series(1, 1000)";
+    client.execute_sql("app", &[insert]).await.unwrap();
+    let initial = list_totals(&client).await;
+    let statements = [
+        "SELECT sum(value) FROM items",
+        "SELECT 0 FROM items, items AS a, items AS b, items AS c WHERE items.value + a.value + b.value + c.value = random()",
+    ];
+    let wait_for_second_statement = || async {
+        let top = client.get_json("/v1/top").await?;
+        anyhow::ensure!(top["databases"][0]["running"].to_string().contains("random"));
+        Ok(())
+    };
+    tokio::select! {
+        result = client.execute_sql("app", &statements) => panic!("{result:?}"),
+        result = wait_until("the second statement runs", wait_for_second_statement) => result.unwrap(),
+    }
+    let check_count = || async {
+        let totals = list_totals(&client).await;
+        anyhow::ensure!(totals[2] > initial[2]);
+        Ok(totals)
+    };
+    let totals = wait_until("the request is counted", check_count).await.unwrap();
+    assert!(totals[0] > initial[0] + 1000, "{totals:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn streaming_cursor_counts_all_of_its_rows() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     client

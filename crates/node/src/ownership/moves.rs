@@ -12,7 +12,7 @@ use flotilla_engine::VolumeId;
 use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
 use flotilla_shard::{Grant, Shard};
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 use futures::{StreamExt, stream};
 
 use super::replicas::{PREPARATION_TIMEOUT, Preparation};
@@ -178,6 +178,18 @@ impl Node {
             shard.free_contents();
         });
         Some(())
+    }
+
+    /// Stops the shards that a drain has left to a takeover, so that their usage precedes the seal.
+    pub(crate) async fn stop_remaining_shards(&self) {
+        let deadline = self.runtime.get_monotonic_time() + MoveReason::Drain.get_step_timeout();
+        let stop_shard = async |shard: Arc<Shard>| {
+            if shard.is_serving() {
+                self.stop_between_transactions(&shard, deadline, true).await;
+            }
+            self.runtime.run_with_timeout(CLAIM_TIMEOUT, shard.wait_until_durable()).await;
+        };
+        join_all(self.shards.get_all().into_iter().map(stop_shard)).await;
     }
 
     /// Has `target` replay the records that are durable now. Returns `None` if it does not.

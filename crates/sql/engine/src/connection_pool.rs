@@ -91,6 +91,7 @@ impl ConnectionPool {
         database: &Database,
         page_size: u32,
         snapshot: Arc<dyn Snapshot>,
+        opening_deadline: Duration,
     ) -> Result<Connection, Error> {
         let Database { runtime, account, pool_key, .. } = database;
         let transaction_id = snapshot.get_transaction_id();
@@ -108,7 +109,14 @@ impl ConnectionPool {
         let Some(mut connection) = retained.or_else(|| self.take_connection(*pool_key, &schema))
         else {
             metrics::counter!("flotilla_sql_connections_opened_total").increment(1);
-            return Connection::open(runtime.clone(), account, page_size, snapshot, schema);
+            return Connection::open(
+                runtime.clone(),
+                account,
+                page_size,
+                snapshot,
+                schema,
+                opening_deadline,
+            );
         };
         connection.attach(runtime, account, snapshot, schema)?;
         Ok(connection)

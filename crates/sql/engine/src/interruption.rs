@@ -99,8 +99,8 @@ impl Engine {
                 result = run => result,
                 never = supervision => match never {},
             };
-            let initial_stream;
-            (request, DiscardedRun { stream: initial_stream, committer }) = match result {
+            let (initial_stream, work);
+            (request, DiscardedRun { stream: initial_stream, committer, work }) = match result {
                 Ok(result) => return result,
                 Err((request, discarded)) => (*request, *discarded),
             };
@@ -112,6 +112,8 @@ impl Engine {
                     stream
                 }
                 stream => {
+                    // Only here: a second run counts the same rows.
+                    request.job.volume.record_work(work);
                     metrics::counter!("flotilla_sql_interruptions_total").increment(1);
                     let message = "the request was stopped without effect: its caller had stopped \
                                    waiting, its transaction had timed out, or the node had no thread for it";

@@ -53,8 +53,9 @@ impl Engine {
     ) -> Result<Connection, Error> {
         let Database { runtime, account, .. } = database;
         let schema = Arc::new(Schema::read(&*snapshot, &|| runtime.yield_blocking())?);
-        let connection = Connection::open(runtime.clone(), account, page_size, snapshot, schema)?;
-        connection.set_deadline(runtime.get_monotonic_time() + self.config.statement_timeout);
+        let deadline = runtime.get_monotonic_time() + self.config.statement_timeout;
+        let connection =
+            Connection::open(runtime.clone(), account, page_size, snapshot, schema, deadline)?;
         connection.set_max_size(u64::MAX / 4);
         Ok(connection)
     }

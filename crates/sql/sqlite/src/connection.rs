@@ -76,13 +76,14 @@ unsafe impl Send for Connection {}
 
 impl Connection {
     /// Opens a connection whose statements fail with `VolumeError::Closed` once `runtime` is cancelled.
-    /// `schema` is that of `snapshot`.
+    /// `schema` is that of `snapshot`, which is parsed before `deadline`.
     pub fn open(
         runtime: Runtime,
         account: &Arc<MemoryAccount>,
         page_size: u32,
         snapshot: Arc<dyn Snapshot>,
         schema: Arc<Schema>,
+        deadline: Duration,
     ) -> Result<Self, Error> {
         #[expect(
             clippy::arc_with_non_send_sync,
@@ -90,6 +91,7 @@ impl Connection {
         )]
         let context = Arc::new(Context::new(runtime, account, page_size));
         context.file.borrow_mut().set_snapshot(Some(snapshot));
+        context.deadline.set(deadline);
         // SAFETY: `Self` drops the handle before the context.
         let handle = unsafe { open_handle(&context, page_size) };
         context.check_volume()?;

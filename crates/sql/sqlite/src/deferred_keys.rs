@@ -212,8 +212,8 @@ impl Connection {
         let page_size = self.context.file.borrow().get_page_size();
         let snapshot = self.context.file.borrow().create_committed_snapshot()?;
         let schema = Arc::new(Schema::read(&*snapshot, &|| runtime.yield_blocking())?);
-        let connection = Self::open(runtime, account, page_size, snapshot, schema)?;
-        connection.set_deadline(self.context.deadline.get());
+        let connection =
+            Self::open(runtime, account, page_size, snapshot, schema, self.context.deadline.get())?;
         connection.query("BEGIN", &[])?;
         connection.renames.replace(self.renames.borrow().clone());
         if self.context.with_state(|state| state.has_kept_violations != 0)

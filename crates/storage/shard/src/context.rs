@@ -78,7 +78,7 @@ impl ShardContext {
         Arc::new(Self {
             runtime: store.get_runtime().clone(),
             incarnation: log.get_incarnation(),
-            retention_clock: RetentionClock::start(store.get_runtime(), log.clone()),
+            retention_clock: RetentionClock::start(&store, log.clone()),
             log,
             compactor: Compactor::new(&store, page_store.clone(), config.snapshot_period),
             page_store,

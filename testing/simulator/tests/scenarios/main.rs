@@ -143,6 +143,11 @@ fn takeover_does_without_a_usage_report_that_hangs() {
 }
 
 #[test]
+fn incomplete_drain_loses_no_usage() {
+    assert_seeds_pass(Scenario::UsageOfIncompleteDrain, 3);
+}
+
+#[test]
 fn repeated_read_counts_once() {
     assert_seeds_pass(Scenario::UsageOfRepeatedRead, 4);
 }
@@ -399,6 +404,11 @@ fn repeated_write_has_an_unknown_outcome_after_a_deletion() {
 #[test]
 fn idempotency_keys_are_limited_and_expire_after_their_retention() {
     assert_seeds_pass(Scenario::KeyExpiry, 12);
+}
+
+#[test]
+fn idempotency_key_does_not_age_during_an_outage_of_the_main_bucket() {
+    assert_seeds_pass(Scenario::KeyDuringMainOutage, 3);
 }
 
 #[test]

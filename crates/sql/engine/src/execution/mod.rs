@@ -86,6 +86,8 @@ pub(crate) struct DiscardedRun {
     /// The stream as it was before the run, or `None` if that state is lost.
     pub stream: Option<Stream>,
     pub committer: Committer,
+    /// The rows of the statements that it completed.
+    pub work: Work,
 }
 
 pub(crate) fn run(
@@ -111,7 +113,7 @@ pub(crate) fn run(
     if let Some(result) = result.or_else(|| has_streamed.then(|| Err(create_lost_cursor_error()))) {
         return Ok(end_request(execution, job, result, committer, replay_start));
     }
-    let is_cancelled = execution.is_cancelled;
+    let (is_cancelled, work) = (execution.is_cancelled, execution.output.work);
     match restart_point.and_then(|point| point.restore_stream(execution.stream)) {
         // An operator's cancellation applies to the second run too, which then needs no time.
         Some(stream) if is_cancelled => {
@@ -120,7 +122,7 @@ pub(crate) fn run(
             let result = execution.run_requests(requests);
             Ok(end_request(execution, job, result, committer, None))
         }
-        stream => Err(Box::new(DiscardedRun { stream, committer })),
+        stream => Err(Box::new(DiscardedRun { stream, committer, work })),
     }
 }
 

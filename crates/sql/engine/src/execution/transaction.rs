@@ -209,7 +209,15 @@ impl Execution<'_> {
         let (database, transaction_id) = (self.database, snapshot.get_transaction_id());
         let open_connection = || -> Result<Connection, SqliteError> {
             let page_size = self.volume.get_page_size();
-            let connection = self.engine.pool.acquire_connection(database, page_size, snapshot)?;
+            // An interrupted parse starts again, so a database's short timeout would keep it from ever opening.
+            let node_deadline =
+                database.runtime.get_monotonic_time() + self.engine.config.statement_timeout;
+            let connection = self.engine.pool.acquire_connection(
+                database,
+                page_size,
+                snapshot,
+                self.deadline.max(node_deadline),
+            )?;
             connection.set_deadline(self.deadline);
             connection.load_session(&self.stream.session)?;
             Ok(connection)

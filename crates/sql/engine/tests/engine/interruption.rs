@@ -270,7 +270,6 @@ fn searches_of_virtual_columns_and_compound_terms_check_their_progress() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new connection parses its schema without a deadline")]
 fn opening_a_connection_stops_at_the_timeout() {
     let mut client = Client::new();
     client.execute(&format!("CREATE VIEW v AS SELECT 0 IN ({})", repeat("1", 500_000, ",")));
@@ -282,9 +281,7 @@ fn opening_a_connection_stops_at_the_timeout() {
     let initial_count = client.platform.get_yield_count();
     let response = start_statement(&client, "SELECT 1");
     client.platform.advance_clock(EngineConfig::default().statement_timeout);
-    wait_for(response).unwrap();
-    assert!(
-        client.platform.get_yield_count() - initial_count < complete_count * 9 / 10,
-        "known issue: a new connection parses its schema without a deadline"
-    );
+    assert_eq!(wait_for(response).unwrap().results[0]["error"]["code"], "STATEMENT_TIMEOUT");
+    assert!(client.platform.get_yield_count() - initial_count < complete_count * 9 / 10);
+    assert_eq!(client.execute("SELECT 1"), "1");
 }

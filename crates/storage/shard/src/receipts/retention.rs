@@ -9,9 +9,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use flotilla_format::keys::format_node_key;
 use flotilla_log::Log;
+use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_store::Store;
 
 const TICK: Duration = Duration::from_secs(5);
 /// The documented 5 minutes, a tick that may have begun before the receipt, and the default request
@@ -24,9 +26,9 @@ pub(crate) struct RetentionClock {
 }
 
 impl RetentionClock {
-    pub fn start(runtime: &Runtime, log: Arc<Log>) -> Arc<Self> {
+    pub fn start(store: &Store, log: Arc<Log>) -> Arc<Self> {
         let clock = Arc::new(Self::default());
-        runtime.spawn(Pool::Background, clock.clone().run_ticks(runtime.clone(), log));
+        store.get_runtime().spawn(Pool::Background, clock.clone().run_ticks(store.clone(), log));
         clock
     }
 
@@ -34,7 +36,8 @@ impl RetentionClock {
         Duration::from_millis(self.time_ms.load(Relaxed))
     }
 
-    async fn run_ticks(self: Arc<Self>, runtime: Runtime, log: Arc<Log>) {
+    async fn run_ticks(self: Arc<Self>, store: Store, log: Arc<Log>) {
+        let (runtime, node_key) = (store.get_runtime(), format_node_key(log.get_incarnation()));
         loop {
             let start_time = runtime.get_unix_time();
             runtime.sleep(TICK).await;
@@ -42,6 +45,8 @@ impl RetentionClock {
             if !is_mutated(Mutation::AgeReceiptsInOutage) {
                 log.wait_until_durable(log.get_last_lsn()).await;
                 log.confirm_read(log.begin_read()).await;
+                // The log may have other buckets than the receipt files.
+                store.get(&node_key, None).await;
             }
             self.time_ms.fetch_add(elapsed_time.as_millis() as u64, Relaxed);
         }
