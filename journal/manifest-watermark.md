@@ -21,7 +21,7 @@ which is harmless, and never one that is too high. The write is a compare-and-sw
 
 One PUT for each snapshot and claim, and one store round trip in each claim. A cold start no longer lists anything: `large-cold-start-with-throttled-listings` now passes.
 
-A backup that is copied over a whole bucket restores the watermarks too, so nodes serve the backup's state. The earlier check refused that while newer objects remained. `verify` still reports their records.
+A backup that is copied over a whole bucket restores the watermarks too, so nodes serve the backup's state. The earlier check refused that while newer objects remained. [A generation](bucket-generation.md) now exposes it.
 A manifest that was already outdated when its bucket was upgraded has no watermark, and only `verify` can show it.
 
 ## A write that depended on a read lease

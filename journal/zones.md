@@ -18,7 +18,7 @@ main bucket. The quorum is in `log`, and a log in the main bucket is a quorum of
 | A fence is in two buckets before the final swap, and a read needs two without it | The unsealed bucket confirms a stale read |
 | A new connection first reads the bucket's identity, and a sealer reads it again afterwards | A and B store a slot. A restarts empty, and the sealer seals A and C |
 
-The simulator catches eleven mutations of these rules. A bucket that is emptied while its connections survive remains excluded by the manual.
+The simulator catches eleven mutations of these rules. A bucket that is emptied while its connections survive [is not covered](#a-bucket-that-is-emptied-beneath-its-connections).
 
 ## Options
 
@@ -77,3 +77,34 @@ On a saturated machine, the other zones served again 0.4-3.9 s after a zone's lo
 
 At `f3c7588`, six nodes had a commit p99 of 14.6 ms and a p99.9 of 15.7 ms, in one run of 40 s. Three runs of nearly the same build on a host with other tenants had 16.2 ms at best. So most of the difference from the figures above is probably the host, and not the code.
 After a zone's kill, five sampled seconds had a p99 of 16.5-18.8 ms. That run was stopped during its final check, after 22,000 of 60,000 databases without a violation.
+
+## Which side of a partition stays
+
+The vote ignored the log, so [a cut-off zone could win it](bugs/cut-off-zone-fences-the-others.md).
+
+| Option | Result |
+|---|---|
+| Only a probe of the target's buckets before a freeze | Nobody is fenced wrongly, but a cut-off half or majority keeps its shards, and a restarted healthy node cannot join |
+| A node without a quorum seals itself | It cannot: a seal needs the quorum. And an outage that all share would end every node |
+| A node without a quorum stops its heartbeat | The test for running nodes would miss it, and its idle successors would be replaced every 3 s |
+| **The probe, and a field in the heartbeat** | Chosen. A peer needs 16 successes between two heartbeats with that field, so a shared outage replaces nobody. A joining node counts no voter that has it |
+
+The probe adds one round trip to a log bucket to each takeover. On real processes, on a saturated machine, the longest commit after a cut took 3.9 s with four nodes and 3.3 s with two.
+
+## Which bucket a read asks
+
+A read waited 5 s for a bucket that answered other requests. A timeout for each read was rejected again: on a full link all reads are late, and each would be sent three times.
+Now one read at a time is hedged, after 200 ms in which its bucket has answered no read. If the hedge wins and the bucket has still answered none, all reads move. On a full link the earlier reads finish first, so nothing moves.
+That alone left 21 of 50 seeds of `takeover-beside-slow-bucket` at 5.5 s: a deleted slot is missing in two buckets, and the read waited for the third. A read that has a fallback no longer does.
+
+## A bucket that is emptied beneath its connections
+
+A replaced owner can still acknowledge a commit in this case: its sealer did not reach A, B is emptied after the seal, and the owner reaches A and B but neither C, the main bucket nor a peer. It lasts until its next read of the identity, a second later.
+`replaced_owner_commits_nothing_in_a_bucket_that_is_emptied_beneath_its_connections` shows it, and is expected to fail. These fixes were examined, and none was built:
+
+| Option | Problem |
+|---|---|
+| Read the identity after each upload | The model's p99 is 21.8 ms, above the target of 20 |
+| Only if the third bucket has not answered, since three successes prove that no seal exists | Every commit waits for the slowest bucket, and for that read while a zone is down |
+| Create each slot in advance, and replace it with `If-Match` | No latency, but twice the log PUTs, $2,930 a month for each node. MinIO has accepted `If-Match` on a missing key |
+| Count a bucket only shortly after a read of its identity | It rests on a clock, and idle connections already close after 4 s |

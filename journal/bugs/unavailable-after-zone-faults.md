@@ -11,5 +11,5 @@ Seeds 1727, 17706 and 18342 of `random-zone-faults` failed, of 20,000. The quoru
 For 1727, a bound on the engine's queues alone made the seed pass, but not the scenario (3 of 240 writes succeeded, before and after). The writes were waiting for the budget, inside their commits. With both bounds, about 47 succeed and the others are refused without effect.
 
 The first fix for 17706 only withdrew the option. Of 100,000 further seeds, 112729 then failed: the slow node found the later change's bucket lost, and any node may replace a lost bucket.
-A node whose first read of the registry follows the later change still undoes it, since it cannot be told from an operator who wants that.
+A node whose first read of the registry follows the later change still undid it, [until the registry had the time of each change](takeover-waits-for-log-stores.md).
 With both fixes, seeds 0 to 99,999 passed at `b364bf2`.

@@ -144,6 +144,9 @@ impl Node {
             runtime.spawn(Pool::Background, node.clone().copy_blobs_of_retired_buckets());
         }
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
+        if node.context.store.get_log_buckets().is_some() {
+            runtime.spawn(Pool::Background, node.clone().report_unused_log_buckets());
+        }
         if node.config.has_standbys {
             runtime.spawn(Pool::Background, node.clone().update_standbys());
         }

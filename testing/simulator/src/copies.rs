@@ -86,6 +86,7 @@ impl Cluster {
     pub async fn read_files_from_bucket(&self) -> Result<BTreeMap<String, Bytes>, Failure> {
         let result = self.run_store_tool(async |store| {
             let (reader, mut files) = (BucketReader::open(store).await?, BTreeMap::new());
+            reader.omit_pending_commits();
             for shard in (0..reader.shard_count).map(ShardId) {
                 for (name, database) in reader.read_shard(shard).await? {
                     if database.version.get_region_count() == 1 {

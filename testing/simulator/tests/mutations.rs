@@ -88,6 +88,10 @@ define_mutation_tests! {
         DeleteInReadOnlyBuckets in CopyOfStoppedOriginal violates Integrity,
     ignoring_newer_objects_is_caught:
         IgnoreNewerObjects in OverwrittenMainBucket violates P1Durability,
+    freezing_without_a_log_quorum_is_caught:
+        FreezeWithoutLogQuorum in ZonePartition violates Availability,
+    hiding_a_missing_log_quorum_is_caught:
+        HideMissingQuorum in ZonePartition violates Availability,
     ignoring_the_manifest_epoch_is_caught:
         IgnoreManifestEpoch in PausedOwner violates P1Durability,
     dropping_inherited_logs_is_caught:

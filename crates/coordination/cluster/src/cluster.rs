@@ -310,7 +310,10 @@ impl Cluster {
                     || self.health_monitor.needs_takeover())
                     && (self.own.get_phase() != Phase::Joining || self.is_suspended());
                 let is_suspect = self.health_monitor.expects_takeover();
-                self.own.update_state(|state| state.is_suspect = is_suspect);
+                let durable_lsn = self.health_monitor.log.get_durable_lsn();
+                self.own.update_state(|state| {
+                    (state.is_suspect, state.durable_lsn) = (is_suspect, durable_lsn)
+                });
                 let state = *self.own.state.lock();
                 return encode_reply(&PingReply { needs_takeover, state }, Bytes::new());
             }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use flotilla_format::keys::format_heartbeat_key;
 use flotilla_format::{Heartbeat, IncarnationId, append_field, decode_with_field};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use futures::future::{pending, ready};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -36,7 +37,10 @@ impl HealthMonitor {
 
     fn encode_heartbeat(&self, heartbeat: &Heartbeat) -> Bytes {
         let bytes = self.log.encode_heartbeat(heartbeat);
-        if !self.log.has_log_buckets() || self.get_stall_time(COMMIT) < MIN_TIMEOUT {
+        if !self.log.has_log_buckets()
+            || self.get_stall_time(COMMIT) < MIN_TIMEOUT
+            || is_mutated(Mutation::HideMissingQuorum)
+        {
             return bytes;
         }
         let report = MissingQuorum { has_joined: self.has_joined.load(Ordering::Relaxed) };

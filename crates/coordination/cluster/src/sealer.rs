@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::keys::format_node_key;
-use flotilla_format::{IncarnationId, NodeRecord, NodeStatus};
+use flotilla_format::{IncarnationId, Lsn, NodeRecord, NodeStatus};
 use flotilla_log::{FreezeOutcome, freeze_log, freeze_record, probe_log_quorum, seal_log};
 use flotilla_runtime::CancellationToken;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, Store, Versioned};
 use futures::future::{Either, select};
@@ -93,7 +94,7 @@ impl Sealer {
             sealer.runtime.cancel();
             let (store, own) = (&sealer.sealing_store, sealer.directory.own.incarnation);
             if let Ok(FreezeOutcome::Frozen(record)) = freeze_log(store, own, own).await
-                && seal_log(store, own, own, record).await.is_ok()
+                && seal_log(store, own, own, record, Lsn::ZERO).await.is_ok()
             {
                 sealer.announcer.broadcast(ControlRequest::Sealed(own)).await;
             }
@@ -132,8 +133,13 @@ impl Sealer {
                 async move { announcer.broadcast(ControlRequest::Failed(target)).await };
             self.runtime.spawn(Pool::Foreground, broadcast);
         }
+        let member = self.directory.get_member(target);
+        let durable_lsn = member.map_or(Lsn::ZERO, |member| member.state.lock().durable_lsn);
         // A cancelled seal counts too: a peer can read and announce it before its write has returned.
-        sealed.run_until_cancelled(seal_log(store, own, target, record)).await.transpose()?;
+        sealed
+            .run_until_cancelled(seal_log(store, own, target, record, durable_lsn))
+            .await
+            .transpose()?;
         let seal_time = self.runtime.get_elapsed_time(start_time);
         metrics::counter!("flotilla_takeovers_total").increment(1);
         metrics::gauge!("flotilla_last_takeover_phase_seconds", "phase" => "seal").set(seal_time);
@@ -147,7 +153,10 @@ impl Sealer {
         target: IncarnationId,
         record: &NodeRecord,
     ) -> Result<bool, ObjectError> {
-        if record.status != NodeStatus::Live || record.log_buckets.is_empty() {
+        if record.status != NodeStatus::Live
+            || record.log_buckets.is_empty()
+            || is_mutated(Mutation::FreezeWithoutLogQuorum)
+        {
             return Ok(true);
         }
         let start_time = self.runtime.get_monotonic_time();

@@ -7,7 +7,7 @@ use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::{Epoch, IncarnationId, ShardId};
+use flotilla_format::{Epoch, IncarnationId, Lsn, ShardId};
 use flotilla_runtime::CancellationToken;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,8 @@ pub(crate) struct MemberState {
     pub wake_delay: Duration,
     /// The lowest of its latest pings of each watched member.
     pub round_trip: Duration,
+    /// It shows a sealer that batches after the last heartbeat have been deleted.
+    pub durable_lsn: Lsn,
 }
 
 /// What a member says of itself, and never changes.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::fixture::load_fixture;
+use flotilla_testkit::{CacheState, wait_until};
+
+use crate::fixture::{load_fixture, read_objects, write_objects};
 use crate::harness::{Harness, Outcome};
 
 async fn restore_backup() -> Harness {
@@ -38,6 +40,38 @@ async fn token_of_the_abandoned_history_stays_invalid_and_revokes_no_other() {
     revoke_tokens(&restored).await;
     run_query(&restored, &abandoned_token).await.expect_failure(1, "revoked");
     run_query(&restored, &create_token(&restored).await).await.expect_success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_that_is_copied_over_the_bucket_is_refused() {
+    let (harness, _) = load_fixture(3).await;
+    let backup_of_earlier_release = read_objects(&harness).await;
+    let node = harness.cluster.add_node().await.unwrap();
+    let revoke_and_stop = async || {
+        node.wait_until_healthy().await.unwrap();
+        revoke_tokens(&harness).await;
+        assert!(node.terminate().await.unwrap().success());
+    };
+    revoke_and_stop().await;
+    let backup = read_objects(&harness).await;
+    node.start(CacheState::Deleted).await.unwrap();
+    wait_until("the bucket has a later generation", || async {
+        let keys = harness.cluster.get_store().list_keys(&harness.get_bucket(), "").await?;
+        let is_known = |key: &String| backup.keys().any(|known| key.ends_with(known));
+        anyhow::ensure!(keys.iter().any(|key| key.contains("copy-guards/") && !is_known(key)));
+        Ok(())
+    })
+    .await
+    .unwrap();
+    revoke_and_stop().await;
+
+    for objects in [backup, backup_of_earlier_release] {
+        write_objects(&harness, &objects).await;
+        harness.run_command("verify --store STORE").await.expect_failure(4, "an older copy");
+        node.start(CacheState::Deleted).await.unwrap();
+        assert_eq!(node.wait_for_exit().await.unwrap().code(), Some(1));
+        assert!(node.read_log().contains("an older copy has been written over this bucket"));
+    }
 }
 
 /// Changes a row, and returns the response to a Turso replica with `revision`.

@@ -294,3 +294,29 @@ async fn abandon_log_bucket_after_moves(kills_last_node: bool) -> Result<()> {
     }
     fixture.require_bucket_command(&["verify"]).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn previous_log_stores_can_be_removed_once_a_node_reports_it() -> Result<()> {
+    let mut config = configure_zones(2).with_node_flag("--snapshot-period", "2s");
+    config.node_flags.push("--change-log-stores".to_owned());
+    let mut fixture = Fixture::start(config).await?;
+    let (cluster, previous_stores) = (&fixture.cluster, fixture.cluster.get_log_stores());
+    for zone in 0..ZONE_COUNT {
+        cluster.replace_log_store(zone).await?;
+    }
+    for node in cluster.get_nodes() {
+        ensure!(node.terminate().await?.success());
+        node.start(CacheState::Kept).await?;
+        node.wait_until_healthy().await?;
+    }
+    wait_until("a node reports that the change is complete", || async {
+        let has_report = |node: &Arc<Node>| node.read_log().contains("are no longer needed");
+        ensure!(cluster.get_nodes().iter().any(has_report), "none has");
+        Ok(())
+    })
+    .await?;
+    previous_stores.iter().for_each(|store| store.process.kill());
+    cluster.get_node(0).kill();
+    fixture.wait_for_takeover(&[fixture.cluster.get_node(1)]).await?;
+    fixture.verify().await.map(drop)
+}

@@ -5,6 +5,7 @@
 
 mod abandonment;
 mod binding;
+mod retirement;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -55,11 +56,10 @@ pub async fn open_log_buckets(
 ) -> Result<Arc<LogBuckets>, StartError> {
     let (store, process_runtime) = (Store::new(runtime.clone(), backends), runtime.clone());
     let opening = async move {
-        let mut is_superseded = false;
+        let mut first_ids = None;
         let entries = loop {
-            match try_register(&store, &settings, options, is_superseded).await? {
-                Some(entries) => break entries,
-                None => is_superseded = true,
+            if let Some(entries) = try_register(&store, &settings, options, &mut first_ids).await? {
+                break entries;
             }
         };
         let buckets =
@@ -91,18 +91,20 @@ async fn read_registry_version(store: &Store) -> Result<u64, ObjectError> {
     Ok(read_registry(store).await?.map_or(0, |registry| registry.value.version))
 }
 
-/// Returns the current buckets, or `None` if another node has changed the registry meanwhile.
+/// Returns the current buckets, or `None` if another node has changed the registry meanwhile. `first_ids` are those
+/// that the first attempt has found.
 async fn try_register(
     store: &Store,
     settings: &LogBucketSettings,
     options: LogBucketOptions,
-    is_superseded: bool,
+    first_ids: &mut Option<Vec<LogBucketId>>,
 ) -> Result<Option<Vec<LogBucketEntry>>, StartError> {
     let stored = read_registry(store).await?;
     let old = stored.as_ref().map(|stored| stored.value.clone()).unwrap_or_default();
     let now = store.get_runtime().get_unix_time();
+    let ids: Vec<_> = old.current.iter().map(|entry| entry.id).collect();
     // A time in the future is that of a wrong clock.
-    let is_superseded = is_superseded
+    let is_superseded = *first_ids.get_or_insert_with(|| ids.clone()) != ids
         || (options.start_time..now).contains(&Duration::from_millis(old.change_time_ms));
     // A bucket may fail for good after another node has replaced it.
     let registry_change = async {
@@ -124,7 +126,9 @@ async fn try_register(
         return Ok(None);
     };
     let names: Vec<_> = new.value.current.iter().map(LogBucketEntry::get_name).collect();
-    tracing::info!(?names, "changed the cluster's log stores");
+    if new.value.current.iter().map(|entry| entry.id).ne(ids) {
+        tracing::info!(?names, "changed the cluster's log stores");
+    }
     Ok(Some(new.value.current))
 }
 
@@ -143,7 +147,13 @@ async fn plan_registry(
     added.retain(|url| current.iter().all(|entry| entry.get_name() != url.get_name()));
     if added.is_empty() && dropped.is_empty() {
         check_old_buckets(store, settings, options, old, &current).await?;
-        return Ok(None);
+        update_urls(store, settings, &mut current).await;
+        let is_changed = current != old.current;
+        return Ok(is_changed.then(|| LogBucketRegistry {
+            version: old.version + 1,
+            current,
+            ..old.clone()
+        }));
     }
     let old_names: Vec<_> = old.current.iter().map(LogBucketEntry::get_name).collect();
     let difference =
@@ -164,6 +174,7 @@ async fn plan_registry(
         )));
     }
     let owns_old_buckets = check_old_buckets(store, settings, options, old, &current).await?;
+    update_urls(store, settings, &mut current).await;
     let mut retired = [&old.retired[..], &dropped].concat();
     let additions = added.iter().map(|url| add_bucket(store, settings, url, &retired));
     for entry in try_join_all(additions).await? {
@@ -187,6 +198,18 @@ async fn plan_registry(
         current,
         retired,
     }))
+}
+
+/// Takes each URL of `settings` that works. Commands use the recorded one, and so do nodes once the bucket is retired.
+async fn update_urls(store: &Store, settings: &LogBucketSettings, entries: &mut [LogBucketEntry]) {
+    for entry in entries {
+        let url = settings.urls.iter().find(|url| url.get_name() == entry.get_name());
+        if let Some(url) = url.map(ToString::to_string).filter(|url| *url != entry.url)
+            && settings.diagnose_bucket(store.get_runtime(), entry, Duration::ZERO).await.is_ok()
+        {
+            entry.url = url;
+        }
+    }
 }
 
 /// Logs were sealed without an abandoned or a read-only bucket, so it lacks their seals.
@@ -229,24 +252,20 @@ async fn check_old_buckets(
     if entries.is_empty() {
         return Ok(false);
     }
-    let mut quorum = BucketQuorum::connect(store, settings, &entries)?;
-    let timeout = if kept.len() == entries.len() { QUORUM_TIMEOUT } else { DEAD_BUCKET_TIMEOUT };
-    if let Err(error) = quorum.wait_for_identities(timeout).await {
-        if kept.len() == entries.len() {
-            return Err(error);
-        }
-        // Nodes that run on this main bucket have made this check.
-        if find_running_node(store, |_| true).await.is_some() {
-            return Ok(true);
-        } else if !unsealed_logs.is_empty() {
+    let quorum = BucketQuorum::connect(store, settings, &entries)?;
+    // A single bucket has no blobs, so it has nothing once its logs are sealed.
+    let is_needed = entries.len() > 1 || !kept.is_empty() || !unsealed_logs.is_empty();
+    let timeout = if is_needed { QUORUM_TIMEOUT } else { DEAD_BUCKET_TIMEOUT };
+    match quorum.wait_for_identities(timeout).await {
+        Ok(()) => {}
+        Err(_) if !is_needed => return Ok(false),
+        Err(error) if kept.len() == entries.len() => return Err(error),
+        Err(error) => {
             return Err(StartError(format!(
-                "the previous log stores have the last commits, but {error}"
+                "the previous log stores have commits, but {error}. If their endpoints have changed, first start a \
+                 node with them at the new ones. If they are gone for good, see `flotilla repair --help`"
             )));
-        } else if kept.is_empty() {
-            return Ok(false);
         }
-        quorum = BucketQuorum::connect(store, settings, kept)?;
-        quorum.wait_for_identities(QUORUM_TIMEOUT).await?;
     }
     let binding = quorum.inspect_binding().await?;
     match &binding {

@@ -64,6 +64,10 @@ pub enum Mutation {
     DeleteInReadOnlyBuckets,
     /// A node starts on a bucket that an older copy has overwritten.
     IgnoreNewerObjects,
+    /// A node freezes another whose log buckets it cannot reach.
+    FreezeWithoutLogQuorum,
+    /// A heartbeat never reports that its node lacks a log quorum.
+    HideMissingQuorum,
     /// A snapshot overwrites the manifest of a later epoch, and no claim looks for the objects of that epoch.
     IgnoreManifestEpoch,
     /// A claim forgets the logs that the previous owner inherited.

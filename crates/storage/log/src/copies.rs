@@ -7,23 +7,53 @@ use std::time::Duration;
 
 use flotilla_format::keys::format_node_key;
 use flotilla_format::{IncarnationId, NodeRecord};
-use flotilla_store::{LogBucketState, ObjectError, Store};
+use flotilla_store::{LogBucketState, ObjectError, ReadState, Store};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::quorum::{BucketSet, Member, run_until};
 
-/// A read moves on to the next bucket once its own has answered no request of this process for this time. A timeout
-/// of the read itself would multiply the downloads on a full link.
+/// A read moves on to the next bucket once its own has answered no request of this process for this time, and one read
+/// at a time once it has answered no read. A timeout of each read would multiply the downloads on a full link.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The same for a bucket that answers only other requests.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits for a bucket that is not known to be down, after a quorum has answered.
 pub(crate) const LAST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How often a waiting read checks whether it may be hedged.
+const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A bucket whose requests take this many times as long as the fastest one's is asked last.
+const SLOW_BUCKET_FACTOR: u32 = 4;
+
 impl Member {
-    pub async fn wait_until_silent(&self) {
+    fn get_read_state(&self) -> Option<&ReadState> {
+        self.bucket.as_ref().map(|bucket| &bucket.reads)
+    }
+
+    /// Waits until a read that began at `start_time` should go to the next bucket. Keep the result while that lasts.
+    async fn wait_until_hedge_is_due(&self, start_time: Duration) -> Option<OwnedSemaphorePermit> {
+        let (runtime, state) = (self.store.get_runtime(), self.get_read_state()?);
+        let hedge = async {
+            loop {
+                runtime.sleep(HEDGE_POLL_INTERVAL).await;
+                let now = runtime.get_monotonic_time();
+                if state.get_demotion_time(now) > Some(start_time) {
+                    return None;
+                }
+                if now >= state.get_response_time().max(start_time) + SILENCE_TIMEOUT
+                    && let Some(permit) = state.try_start_hedge()
+                {
+                    return Some(permit);
+                }
+            }
+        };
+        run_until(hedge, self.wait_until_silent()).await.flatten()
+    }
+
+    async fn wait_until_silent(&self) {
         let runtime = self.store.get_runtime();
         let start_time = runtime.get_monotonic_time();
         loop {
@@ -39,40 +69,75 @@ impl Member {
 }
 
 impl BucketSet {
-    /// Returns the first intact copy of `key`. It asks one bucket after the other, and `preferred_index` first.
+    /// Returns the voters with the best for a read last. Among the prompt ones, that is `preferred_index`.
+    fn rank_members(&self, preferred_index: Option<usize>) -> Vec<(usize, &Member)> {
+        let is_up = |member: &Member| member.get_state() == LogBucketState::Up;
+        let get_latency = |member: &Member| member.bucket.as_ref().map(|b| b.get_recent_latency());
+        let min_latency = self.members.iter().filter(|m| is_up(m)).filter_map(get_latency).min();
+        let max_latency =
+            min_latency.map(|latency| (latency * SLOW_BUCKET_FACTOR).max(HEDGE_POLL_INTERVAL));
+        let now = self.get_runtime().get_monotonic_time();
+        let mut members: Vec<_> = self.list_voters().collect();
+        members.sort_by_cached_key(|(index, member)| {
+            let is_prompt = get_latency(member) <= max_latency
+                && member.get_read_state().is_none_or(|s| s.get_demotion_time(now).is_none());
+            let is_preferred = Some(*index) == preferred_index;
+            (is_up(member), is_prompt, is_preferred, member.is_in_zone_of(&self.main_store))
+        });
+        members
+    }
+
+    /// Returns the first intact copy of `key`. It asks one bucket after the other, as `rank_members` orders them.
+    /// With `has_fallback`, it does not wait for the last bucket once a quorum has no intact copy.
     pub async fn read_any_copy<T, F: Future<Output = Result<T, ObjectError>>>(
         &self,
         key: &str,
         preferred_index: Option<usize>,
+        has_fallback: bool,
         read_copy: impl Fn(Member) -> F,
     ) -> Result<T, ObjectError> {
-        let mut unasked: Vec<_> = self.list_voters().collect();
-        unasked.sort_by_key(|(index, member)| {
-            let is_up = member.get_state() == LogBucketState::Up;
-            (Some(*index) == preferred_index, is_up, member.is_in_zone_of(&self.main_store))
-        });
+        let (runtime, mut unasked) = (self.get_runtime(), self.rank_members(preferred_index));
         let (mut reads, mut asked) = (FuturesUnordered::new(), BTreeMap::new());
+        let mut hedge_permits = Vec::new();
         let (mut error, mut error_count) = (ObjectError::Missing(key.to_owned()), 0);
         loop {
             if let Some((index, member)) = unasked.pop() {
-                asked.insert(index, member);
+                asked.insert(index, (member, runtime.get_monotonic_time()));
                 reads.push(read_copy(member.clone()).map(move |result| (index, result)));
             }
-            let may_time_out = !unasked.is_empty() || error_count >= self.quorum_size;
             let timer = async {
-                match may_time_out {
-                    true => drop(join_all(asked.values().map(|m| m.wait_until_silent())).await),
-                    false => pending().await,
+                if !unasked.is_empty() {
+                    let waits = asked.values().map(|(m, time)| m.wait_until_hedge_is_due(*time));
+                    hedge_permits.extend(join_all(waits).await);
+                } else if error_count >= self.quorum_size {
+                    join_all(asked.values().map(|(member, _)| member.wait_until_silent())).await;
+                } else {
+                    pending().await
                 }
             };
-            match run_until(reads.next(), timer).await.flatten() {
-                Some((_, Ok(copy))) => return Ok(copy),
-                Some((index, Err(cause))) => {
-                    asked.remove(&index);
+            let (response, now) =
+                (run_until(reads.next(), timer).await.flatten(), runtime.get_monotonic_time());
+            let responder = response.as_ref().and_then(|(index, _)| asked.remove(index));
+            if let Some(state) = responder.and_then(|(member, _)| member.get_read_state()) {
+                state.record_response(now);
+            }
+            match response {
+                Some((_, Ok(copy))) => {
+                    let hedge_time = responder.map(|(_, time)| time);
+                    for (member, time) in asked.into_values().filter(|(_, t)| Some(*t) < hedge_time)
+                    {
+                        member.get_read_state().inspect(|state| state.record_lost_race(time, now));
+                    }
+                    return Ok(copy);
+                }
+                Some((_, Err(cause))) => {
                     error_count += 1;
                     // Damage says more than the absence from a bucket that may never have had a copy.
                     if matches!(error, ObjectError::Missing(_)) {
                         error = cause;
+                    }
+                    if has_fallback && error_count >= self.quorum_size {
+                        return Err(error);
                     }
                 }
                 None if unasked.is_empty() => return Err(error),
@@ -105,6 +170,8 @@ impl BucketSet {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LogObjectKind {
     Slot,
+    /// A slot whose entries may be in segments. Buckets that this process does not use may be gone, and are not asked.
+    SegmentedSlot,
     Blob,
 }
 
@@ -119,12 +186,14 @@ pub(crate) async fn read_log_object<T, F: Future<Output = Result<T, ObjectError>
     read_copy: impl Fn(Member) -> F,
 ) -> Result<T, ObjectError> {
     let select_buckets = |buckets: BucketSet| match kind {
-        LogObjectKind::Slot => buckets,
+        LogObjectKind::Slot | LogObjectKind::SegmentedSlot => buckets,
         LogObjectKind::Blob => buckets.into_blob_buckets(),
     };
     let own_buckets = select_buckets(BucketSet::from_current(store));
-    let error = match own_buckets.read_any_copy(key, None, &read_copy).await {
+    let has_fallback = kind == LogObjectKind::SegmentedSlot;
+    let error = match own_buckets.read_any_copy(key, None, has_fallback, &read_copy).await {
         Ok(copy) => return Ok(copy),
+        Err(error) if has_fallback => return Err(error),
         Err(error) => error,
     };
     let Ok(record) = store.read_value::<NodeRecord>(&format_node_key(incarnation)).await else {
@@ -141,5 +210,5 @@ pub(crate) async fn read_log_object<T, F: Future<Output = Result<T, ObjectError>
     {
         return Ok(copy);
     }
-    buckets.read_any_copy(key, None, &read_copy).await
+    buckets.read_any_copy(key, None, false, &read_copy).await
 }

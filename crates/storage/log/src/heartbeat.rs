@@ -30,9 +30,17 @@ impl Log {
     }
 }
 
-/// Returns an LSN that was durable before the call. It is 0 if the heartbeat is unreadable or lacks the field.
+/// Returns its counter, and an LSN that was durable before the call. That is 0 if the heartbeat lacks the field.
+pub(crate) async fn read_heartbeat(
+    store: &Store,
+    incarnation: IncarnationId,
+) -> Option<(u64, Lsn)> {
+    let object = store.get(&format_heartbeat_key(incarnation), None).await?;
+    let (Heartbeat(counter), lsn) = decode_with_field(&object.bytes, DURABLE_LSN_TAG).ok()?;
+    Some((counter, lsn.unwrap_or_default()))
+}
+
+/// Returns the LSN of `read_heartbeat`, or 0 if the heartbeat is unreadable.
 pub(crate) async fn read_durable_lsn(store: &Store, incarnation: IncarnationId) -> Lsn {
-    let object = store.get(&format_heartbeat_key(incarnation), None).await;
-    let decode_lsn = |bytes| decode_with_field::<Heartbeat, Lsn>(bytes, DURABLE_LSN_TAG).ok()?.1;
-    object.as_ref().and_then(|object| decode_lsn(&object.bytes)).unwrap_or_default()
+    read_heartbeat(store, incarnation).await.unwrap_or_default().1
 }

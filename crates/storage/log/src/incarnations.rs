@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use flotilla_format::keys::{HEARTBEAT_PREFIX, NODE_PREFIX, format_node_key, parse_key_id};
-use flotilla_format::{IncarnationId, LogBucketId, NodeRecord, NodeStatus};
+use flotilla_format::{IncarnationId, LogBucketId, Lsn, NodeRecord, NodeStatus};
 use flotilla_store::{ObjectError, Store};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,7 +30,7 @@ pub async fn seal_all_logs(store: &Store) -> Result<(), ObjectError> {
     let seal = |(target, is_collected)| async move {
         match freeze_log(store, writer, target).await {
             Ok(FreezeOutcome::Frozen(record) | FreezeOutcome::AlreadyFrozen(record)) => {
-                seal_log(store, writer, target, record).await
+                seal_log(store, writer, target, record, Lsn::ZERO).await
             }
             // Only a sealed log is collected.
             Err(_) if is_collected => Ok(()),

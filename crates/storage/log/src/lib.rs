@@ -1,5 +1,6 @@
 //! An incarnation's log: group commit, segments, read confirmation, sealing and recovery.
 
+mod acknowledged_tail;
 mod archive_buffer;
 mod batcher;
 mod blobs;
@@ -27,6 +28,7 @@ mod sweep;
 mod timeline;
 mod uploads;
 
+pub use acknowledged_tail::read_acknowledged_log_tail;
 pub use blobs::{get_max_record_bytes, read_record_bytes};
 pub use confirmation::ConfirmationTicket;
 pub use copied_logs::seal_copied_log;

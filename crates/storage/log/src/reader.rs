@@ -20,6 +20,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
+use crate::copies::LogObjectKind;
 use crate::quorum::Member;
 use crate::ranges::RangeReaders;
 use crate::slots::read_part_with;
@@ -276,7 +277,7 @@ impl LogReader {
         log: &InheritedLog,
     ) -> Result<(), ObjectError> {
         if collector.find_parts(log).len() <= MAX_DIRECT_READS {
-            self.collect_parts(collector, log).await;
+            self.collect_parts(collector, log, LogObjectKind::SegmentedSlot).await;
         }
         if collector.is_complete() {
             return Ok(());
@@ -292,7 +293,7 @@ impl LogReader {
                 && (collector.find_parts(log).first())
                     .is_none_or(|part| part.slot < current.first_slot);
             // In a sealed log, parts replace damaged segments.
-            self.collect_parts(collector, log).await;
+            self.collect_parts(collector, log, LogObjectKind::Slot).await;
             if collector.is_complete() {
                 return Ok(());
             }
@@ -341,7 +342,12 @@ impl LogReader {
         join_all(reads).await.into_iter().for_each(|entries| collector.add_entries(entries));
     }
 
-    async fn collect_parts(&self, collector: &mut Collector<'_>, log: &InheritedLog) {
+    async fn collect_parts(
+        &self,
+        collector: &mut Collector<'_>,
+        log: &InheritedLog,
+        kind: LogObjectKind,
+    ) {
         let parts = collector.find_parts(log);
         let is_direct = parts.len() <= MAX_DIRECT_READS;
         // The reads from a dead bucket must not hold the permits that their repeats need.
@@ -356,7 +362,7 @@ impl LogReader {
                     permits.lock().entry(member.get_id()).or_insert_with(create_permits).clone();
                 self.ranges.get_reader(member).read_range(&key, part.get_range(), &permits).await
             };
-            read_part_with(&self.store, self.incarnation, part, read_range)
+            read_part_with(&self.store, self.incarnation, part, kind, read_range)
         });
         join_all(reads).await.into_iter().for_each(|entries| collector.add_entries(entries));
     }

@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::copies::LAST_RESPONSE_TIMEOUT;
-use crate::quorum::{BucketSet, Member, run_until};
+use crate::quorum::{BucketSet, Member};
 use crate::recovery::{SlotObject, select_needed_slots};
 use crate::slots::{DAMAGED_SLOT_READ_COUNT, ListedSlot, is_batch_size, list_slots};
 
@@ -229,18 +229,18 @@ impl Resolver {
         Ok(SlotObject::SEAL)
     }
 
-    /// Saves the requests to the other buckets. Returns `None` unless that bucket has an intact batch.
+    /// Saves the requests to the other buckets. Returns `None` unless one has an intact batch.
     async fn read_listed_batch(&self, key: &str, listed: ListedSlot) -> Option<SlotObject> {
-        let member = &self.buckets.members[listed.member_index];
         // No shard serves before the seal, so each slot is a flow of its own, and passes the queued replays.
-        let store =
-            member.store.with_fairness_key(self.buckets.get_runtime().generate_random_u64());
-        let read = store.get_sized(key, None, listed.size);
-        let object = match self.buckets.members.len() {
-            1 => read.await,
-            _ => run_until(read, member.wait_until_silent()).await?,
+        let fairness_key = self.buckets.get_runtime().generate_random_u64();
+        let read_copy = |Member { store, .. }| async move {
+            let object =
+                store.with_fairness_key(fairness_key).get_sized(key, None, listed.size).await;
+            let object = object.map(|object| SlotObject::decode(&object.bytes));
+            let batch = object.filter(|object| object.get_batch().is_some());
+            batch.ok_or_else(|| ObjectError::Missing(key.to_owned()))
         };
-        Some(SlotObject::decode(&object?.bytes)).filter(|object| object.get_batch().is_some())
+        self.buckets.read_any_copy(key, Some(listed.member_index), true, read_copy).await.ok()
     }
 }
 

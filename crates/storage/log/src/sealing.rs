@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use flotilla_format::keys::format_node_key;
-use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, StoredFormat};
+use flotilla_format::{IncarnationId, Lsn, NodeRecord, NodeStatus, StoredFormat};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, Store, SwapOutcome, TrafficClass, Versioned};
 use futures::future::join;
@@ -58,12 +58,13 @@ pub async fn freeze_record(
     Ok(FreezeOutcome::AlreadyFrozen(record))
 }
 
-/// Seals the log of `target`, whose record is `frozen`. Call it on `Pool::Background`.
+/// Seals the log of `target`, whose record is `frozen`, and which has reported `durable_lsn`. Call it on `Pool::Background`.
 pub async fn seal_log(
     store: &Store,
     writer: IncarnationId,
     target: IncarnationId,
     frozen: Versioned<NodeRecord>,
+    durable_lsn: Lsn,
 ) -> Result<(), ObjectError> {
     let record = frozen.value;
     if record.status == NodeStatus::Sealed {
@@ -83,7 +84,7 @@ pub async fn seal_log(
         slots.insert(end_slot, SlotObject::default());
     }
     let Recovery { entries, damaged_slot } =
-        recover_entries(target, slots, &record, heartbeat_lsn.unwrap_or_default());
+        recover_entries(target, slots, &record, heartbeat_lsn.unwrap_or_default().max(durable_lsn));
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
     // At the link's rate, the upload would delay the commits of the sealer, which has none once it seals itself.
     let class = if writer == target { TrafficClass::Recovery } else { TrafficClass::Awaited };

@@ -97,7 +97,7 @@ pub(crate) async fn read_listed_slot(
         }
         Err(cause)
     };
-    let copy = buckets.read_any_copy(key, Some(listed.member_index), read_copy).await;
+    let copy = buckets.read_any_copy(key, Some(listed.member_index), false, read_copy).await;
     copy.ok().or_else(|| damaged_copy.lock().take())
 }
 
@@ -117,6 +117,7 @@ pub(crate) async fn read_part_with<F: Future<Output = Result<Bytes, ObjectError>
     store: &Store,
     incarnation: IncarnationId,
     part: BatchPart,
+    kind: LogObjectKind,
     read_range: impl Fn(Member, String) -> F,
 ) -> Result<Vec<LogEntry>, ObjectError> {
     let key = &format_slot_key(incarnation, part.slot);
@@ -127,7 +128,7 @@ pub(crate) async fn read_part_with<F: Future<Output = Result<Bytes, ObjectError>
             entries.map_err(|error| ObjectError::Unreadable(key.clone(), error))
         }
     };
-    read_log_object(store, incarnation, key, LogObjectKind::Slot, read_copy).await
+    read_log_object(store, incarnation, key, kind, read_copy).await
 }
 
 /// Returns the entries of `part`, from any bucket of the log of `incarnation`.
@@ -139,7 +140,7 @@ pub async fn read_batch_part(
     let read_range = |Member { store, .. }, key: String| async move {
         store.read_range(&key, part.get_range()).await
     };
-    read_part_with(store, incarnation, part, read_range).await
+    read_part_with(store, incarnation, part, LogObjectKind::Slot, read_range).await
 }
 
 pub(crate) fn is_batch_size(slot_size: u64) -> bool {

@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use flotilla_budget::WriteBudget;
 use flotilla_format::keys::{
@@ -13,7 +14,7 @@ use flotilla_format::{
     ClusterRecord, DatabaseName, Epoch, FormatError, IncarnationId, InheritedLog, LogEntry,
     Manifest, NodeRecord, Sequence, ShardId,
 };
-use flotilla_log::{LogReader, LogReaders, read_log_tail};
+use flotilla_log::{LogReader, LogReaders, read_acknowledged_log_tail, read_log_tail};
 use flotilla_pages::{
     CacheConfig, NoCacheDevice, PackSet, PageError, PageStore, Version, WorkingSet,
 };
@@ -81,6 +82,7 @@ pub struct BucketReader {
     page_store: Arc<PageStore>,
     readers: LogReaders,
     logs: Mutex<BTreeMap<IncarnationId, Result<Arc<OwnerLog>, ObjectError>>>,
+    omits_pending_commits: AtomicBool,
 }
 
 impl BucketReader {
@@ -89,7 +91,14 @@ impl BucketReader {
         let cache_config = CacheConfig { memory_bytes: 256 << 20, disk_bytes: 0 };
         let page_store = PageStore::new(store.clone(), Arc::new(NoCacheDevice), cache_config);
         let readers = LogReaders::new(store.clone());
-        Ok(Self { shard_count, store, page_store, readers, logs: Mutex::default() })
+        let (logs, omits_pending_commits) = Default::default();
+        Ok(Self { shard_count, store, page_store, readers, logs, omits_pending_commits })
+    }
+
+    /// Call it before the first read, which then shows no commit that a node may lack later. That costs a heartbeat
+    /// or two for each log.
+    pub fn omit_pending_commits(&self) {
+        self.omits_pending_commits.store(true, Ordering::Relaxed);
     }
 
     /// Returns the databases of `shard`. It checks the manifest and every record after the checkpoint.
@@ -284,7 +293,10 @@ impl BucketReader {
     }
 
     async fn read_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {
-        let (record, tail) = read_log_tail(&self.store, owner).await?;
+        let (record, tail) = match self.omits_pending_commits.load(Ordering::Relaxed) {
+            true => read_acknowledged_log_tail(&self.store, owner).await?,
+            false => read_log_tail(&self.store, owner).await?,
+        };
         Ok(Arc::new(OwnerLog {
             reader: self.readers.open_reader(owner),
             record: record.into(),

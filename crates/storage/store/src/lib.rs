@@ -24,7 +24,7 @@ use latency::LatencyTracker;
 pub use link::{BASE_UPLOAD_RATE, Backlog, CompactionDemand};
 pub use log_buckets::{
     ConnectionCheck, LogBucket, LogBucketFailure, LogBucketRef, LogBucketSettings, LogBucketState,
-    LogBuckets, StoreConnector, read_registry,
+    LogBuckets, ReadState, StoreConnector, read_registry,
 };
 pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
 pub use probe::check_store;

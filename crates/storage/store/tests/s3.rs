@@ -5,10 +5,11 @@ use axum::Router;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, put};
 use bytes::Bytes;
+use flotilla_format::{LogBucketEntry, LogBucketId};
 use flotilla_runtime::Runtime;
 use flotilla_store::{
-    ObjectVersion, PutCondition, S3Credentials, S3Settings, Store, StoreBackend, StoreError,
-    check_store, create_s3_backends, try_put_if,
+    LogBucketFailure, LogBucketSettings, ObjectVersion, PutCondition, S3Credentials, S3Settings,
+    Store, StoreBackend, StoreError, check_store, create_s3_backends, try_put_if,
 };
 use flotilla_system::SystemPlatform;
 use flotilla_teststore::{
@@ -428,4 +429,39 @@ async fn quotes_are_omitted_only_for_a_store_that_rejects_its_current_e_tag() {
         put_with_condition("\"current\"", &e_tags).await,
         expect(&[("\"old\"", false), ("\"current\"", true), ("\"old\"", false)])
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_silence_or_a_missing_identity_shows_that_a_log_bucket_is_gone() {
+    let runtime = &Runtime::new(SystemPlatform::new().unwrap());
+    let diagnose = async |endpoint: String| {
+        let connector = Arc::new(create_settings(&endpoint));
+        let settings =
+            LogBucketSettings { connector, main_name: String::new(), urls: Vec::new(), zone: None };
+        let entry = LogBucketEntry { id: LogBucketId(1), url: "s3://log".to_owned() };
+        settings.diagnose_bucket(runtime, &entry, Duration::ZERO).await.unwrap_err()
+    };
+    let cases = [
+        (404, "NoSuchKey", true),
+        (404, "NoSuchBucket", true),
+        (404, "Unknown", false),
+        (403, "AccessDenied", false),
+        (400, "ExpiredToken", false),
+        (301, "PermanentRedirect", false),
+        (500, "InternalError", false),
+        (503, "SlowDown", false),
+    ];
+    let checks = stream::iter(cases).for_each_concurrent(None, async |(status, code, is_lost)| {
+        let body = format!("<Error><Code>{code}</Code></Error>");
+        match (diagnose(start_mock(status.try_into().unwrap(), body).await).await, is_lost) {
+            (LogBucketFailure::Lost(_), true) | (LogBucketFailure::Inconclusive(_), false) => {}
+            (failure, _) => panic!("{code} gives {failure:?}"),
+        }
+    });
+    // A bound socket that does not listen refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let refusal = diagnose(format!("http://{}", socket.local_addr().unwrap()));
+    let ((), failure) = tokio::join!(checks, refusal);
+    assert!(matches!(failure, LogBucketFailure::Silent(_)), "{failure:?}");
 }

@@ -63,6 +63,9 @@ impl StoreConnector for Connector {
         url: &StoreUrl,
         check: Option<ConnectionCheck>,
     ) -> Result<Arc<dyn StoreBackend>, String> {
+        if let Some(endpoint) = &url.endpoint {
+            return Err(format!("no store has the endpoint {endpoint}"));
+        }
         let number =
             url.bucket.parse().map_err(|_| format!("no bucket is named {}", url.bucket))?;
         Ok(self.store.connect_bucket(self.machine, self.process, Some(number), check))

@@ -165,7 +165,7 @@ pub async fn seal_from_outside(cluster: &Cluster, target: IncarnationId) {
     let sealing = cluster.run_store_tool(async move |store| {
         let (FreezeOutcome::Frozen(record) | FreezeOutcome::AlreadyFrozen(record)) =
             freeze_log(&store, writer, target).await?;
-        seal_log(&store, writer, target, record).await
+        seal_log(&store, writer, target, record, Default::default()).await
     });
     let result = sealing.await;
     count_event("fault.seal_from_outside");

@@ -23,7 +23,9 @@ mod idle_databases;
 mod impairments;
 mod large_transactions;
 mod limited_links;
+mod log_bucket_reads;
 mod named_damage;
+mod operator_steps;
 mod page_fetches;
 mod random_faults;
 mod repeated_outages;
@@ -155,6 +157,22 @@ pub enum Scenario {
     ZoneLossAfterReturn,
     /// A node that starts slowly, with outdated log stores, must not undo a later change.
     SlowStartWithOutdatedBuckets,
+    /// Log buckets are retired after their endpoints have changed.
+    ChangeAfterNewEndpoints,
+    /// A takeover does not wait for a log bucket that is slow, or answers no read.
+    TakeoverBesideSlowBucket,
+    /// A takeover does not wait for the log buckets of sealed logs.
+    TakeoverAfterRemovedBuckets,
+    /// A node that first reads the log stores after a later change must not undo it.
+    LateStartWithOutdatedBuckets,
+    /// A log bucket loses its seals while the connections of a replaced owner survive.
+    BucketEmptiedAfterSeal,
+    /// An export without one log bucket finds a batch in only one of the others.
+    ExportOfSingleCopy,
+    /// The batches after the last heartbeat of a killed node are deleted, and its peers notice.
+    DeletedLatestBatchesBesidePeers,
+    /// Random faults of zones, with a copy of the main bucket and an abandonment of log buckets.
+    RandomOperatorSteps,
     /// The side of a partition that has a log quorum serves all databases within 5 s.
     ZonePartition,
     /// A partition in which no side has a log quorum fences no node.
@@ -715,6 +733,24 @@ impl Scenario {
             Self::ZonePartition => zone_partitions::run_zone_partition().await,
             Self::PartitionWithSharedOutage => {
                 zone_partitions::run_partition_with_shared_outage().await
+            }
+            Self::TakeoverBesideSlowBucket => {
+                log_bucket_reads::run_takeover_beside_slow_bucket().await
+            }
+            Self::TakeoverAfterRemovedBuckets => {
+                log_bucket_reads::run_takeover_after_removed_buckets().await
+            }
+            Self::LateStartWithOutdatedBuckets => {
+                zone_outages::run_late_start_with_outdated_buckets().await
+            }
+            Self::BucketEmptiedAfterSeal => zone_rules::run_bucket_emptied_after_seal().await,
+            Self::ExportOfSingleCopy => zone_rules::run_export_of_single_copy().await,
+            Self::DeletedLatestBatchesBesidePeers => {
+                named_damage::run_deleted_log_end_beside_peers().await
+            }
+            Self::RandomOperatorSteps => operator_steps::run_random_operator_steps().await,
+            Self::ChangeAfterNewEndpoints => {
+                log_bucket_reads::run_change_after_new_endpoints().await
             }
             Self::SlowStartWithOutdatedBuckets => {
                 zone_outages::run_slow_start_with_outdated_buckets().await

@@ -141,3 +141,23 @@ pub async fn run_damaged_responses_during_seal(damaged_count: usize) -> Result<(
     require(reads.get_match_count() > damaged_count, || "the sealer gave up early".to_owned())?;
     cluster.verify().await
 }
+
+/// Like `run_deleted_log_end`, but no heartbeat has recorded the last commits. Only the node's peers know of them.
+pub async fn run_deleted_log_end_beside_peers() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 3, 3);
+    config.node.segment_period = Duration::from_secs(3600);
+    let cluster = start_cluster(config).await?;
+    let owner = cluster.find_owner(0)?;
+    let prefix = format_log_prefix(owner.incarnation);
+    let heartbeats = cluster.hold_requests(owner.index, Method::Put, "heartbeats/");
+    let earlier_count = cluster.store.list_objects(&prefix).len();
+    cluster.write_all_databases(Target::Any).await?;
+    sleep(Duration::from_millis(150)).await;
+    owner.machine.kill();
+    heartbeats.discard_messages();
+    for entry in cluster.store.list_objects(&prefix).split_off(earlier_count) {
+        cluster.store.replace_object(&entry.key, None);
+    }
+    sleep(Duration::from_secs(1)).await;
+    require_storage_error(&cluster, &prefix).await
+}

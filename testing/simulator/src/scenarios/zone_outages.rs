@@ -142,3 +142,25 @@ pub async fn run_return_after_paused_uploads() -> Result<(), Failure> {
     })
     .await
 }
+
+/// The same with a node that is slow before it has read the recorded log stores.
+pub async fn run_late_start_with_outdated_buckets() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 2, 2).with_zones(), async |cluster| {
+        cluster.machines[0].shut_down().await;
+        cluster.machines[1].shut_down().await;
+        let slow_start = cluster.hold_requests(0, Method::Put, "probes/");
+        cluster.set_log_bucket_numbers([3, 1, 2]);
+        cluster.machines[0].start();
+        wait_for_match(&slow_start).await?;
+        cluster.set_log_bucket_numbers([6, 1, 2]);
+        cluster.machines[1].start();
+        wait_for_condition("the later change", || cluster.machines[1].has_started()).await?;
+        let registry = cluster.read_log_bucket_registry();
+        drop(slow_start);
+        wait_for_condition("the slow node's start", || cluster.machines[0].has_started()).await?;
+        require(cluster.read_log_bucket_registry() == registry, || {
+            "the slow node has changed the log stores".to_owned()
+        })
+    })
+    .await
+}

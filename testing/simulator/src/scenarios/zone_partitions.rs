@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_checker::Rule;
 use flotilla_format::keys::NODE_PREFIX;
 
 use super::script::{measure_duration, require_duration, run_script, wait_for_condition};
@@ -49,7 +50,12 @@ pub async fn run_zone_partition() -> Result<(), Failure> {
             request.get_bucket_zone().is_some_and(|z| (z == zone) != is_inside(request.machine))
         }));
         let (result, duration) = measure_duration(cluster.write_all_databases(target)).await;
-        result.and(require_duration("a write after the cut", duration, TAKEOVER_LIMIT))?;
+        let result =
+            result.and(require_duration("a write after the cut", duration, TAKEOVER_LIMIT));
+        result.map_err(|failure| Failure {
+            violated_rules: [Rule::Availability].into(),
+            ..failure
+        })?;
         sleep(TAKEOVER_LIMIT).await;
         let record_count = cluster.store.list_objects(NODE_PREFIX).len();
         sleep(4 * TAKEOVER_LIMIT).await;

@@ -286,3 +286,38 @@ pub async fn run_sealers_with_different_tails() -> Script {
     })
     .await
 }
+
+/// Like `run_empty_restart_after_seal`, but `B` is emptied beneath the owner's connections, just after it has read the identity.
+pub async fn run_bucket_emptied_after_seal() -> Script {
+    run_zone_script(async |cluster, owner| {
+        cluster.store.profile.lock().reconnection_probability = 0.0;
+        let _requests_to_c = cluster.hold_bucket_requests(owner.index, &[C], |_| true);
+        let requests_to_b = cluster.hold_bucket_requests(owner.index, &[B], |_| true);
+        let _identity_reads =
+            cluster.hold_bucket_requests(owner.index, &[B], |r| r.key == "identity");
+        cluster.seal_without(owner, &[A]).await;
+        cluster.store.empty_log_bucket(B);
+        requests_to_b.discard_messages();
+        cluster.start_on_owner(owner, OperationKind::Write).await;
+        Ok(())
+    })
+    .await
+}
+
+/// Only `A` has a batch of a killed owner. An export without `B` shows it, and a sealer without `A` discards it.
+pub async fn run_export_of_single_copy() -> Script {
+    run_zone_script(async |cluster, owner| {
+        let uploads = cluster.hold_uploads(owner, &[B, C]);
+        cluster.start_on_owner(owner, OperationKind::Write).await;
+        owner.machine.kill();
+        uploads.discard_messages();
+        let outage = cluster.hold_bucket_requests(TOOL_MACHINE, &[B], |_| true);
+        let files = cluster.read_files_from_bucket().await?;
+        outage.discard_messages();
+        cluster.seal_without(owner, &[A]).await;
+        require(cluster.read_files_from_bucket().await? == files, || {
+            "a takeover has discarded an exported commit".to_owned()
+        })
+    })
+    .await
+}

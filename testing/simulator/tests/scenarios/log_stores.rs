@@ -56,3 +56,57 @@ fn side_with_a_log_quorum_serves_within_5_s_of_a_partition() {
 fn partition_without_any_log_quorum_fences_no_node() {
     assert_seeds_pass(Scenario::PartitionWithSharedOutage, 10);
 }
+
+#[test]
+fn guarantees_hold_under_random_steps_of_an_operator() {
+    let summary = assert_seeds_pass(Scenario::RandomOperatorSteps, 100);
+    for event in ["operator.copy", "operator.abandonment", "operator.quorum_abandonment"] {
+        let seed_count = summary.coverage.get_count(event);
+        assert!(seed_count >= 10, "{event} occurred in only {seed_count} seeds");
+    }
+}
+
+#[test]
+fn takeover_does_not_wait_for_a_slow_log_bucket() {
+    assert_seeds_pass(Scenario::TakeoverBesideSlowBucket, 12);
+}
+
+#[test]
+fn takeover_does_not_wait_for_removed_log_buckets() {
+    assert_seeds_pass(Scenario::TakeoverAfterRemovedBuckets, 8);
+}
+
+#[test]
+fn retired_log_buckets_are_read_at_their_last_endpoints() {
+    assert_seeds_pass(Scenario::ChangeAfterNewEndpoints, 4);
+}
+
+#[test]
+fn late_start_does_not_undo_a_later_change_of_log_stores() {
+    assert_seeds_pass(Scenario::LateStartWithOutdatedBuckets, 4);
+}
+
+#[test]
+fn peers_notice_deleted_batches_after_the_last_heartbeat() {
+    assert_seeds_pass(Scenario::DeletedLatestBatchesBesidePeers, 8);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a bucket that has just been emptied acknowledges a commit")]
+fn replaced_owner_commits_nothing_in_a_bucket_that_is_emptied_beneath_its_connections() {
+    let failure_count = count_failures(Scenario::BucketEmptiedAfterSeal, 3, "P1Durability");
+    assert_eq!(
+        failure_count, 0,
+        "known issue: a bucket that has just been emptied acknowledges a commit"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an export without one log bucket shows a pending commit")]
+fn takeover_discards_no_commit_of_an_export_without_one_log_bucket() {
+    let failure_count = count_failures(Scenario::ExportOfSingleCopy, 2, "a takeover has discarded");
+    assert_eq!(
+        failure_count, 0,
+        "known issue: an export without one log bucket shows a pending commit"
+    );
+}

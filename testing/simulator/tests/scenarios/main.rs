@@ -990,14 +990,8 @@ fn records_of_one_busy_database_do_not_block_its_takeover() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an export from the bucket can be ahead of the owner")]
 fn read_is_not_older_than_an_earlier_export_from_the_bucket() {
-    let failure_count =
-        count_failures(Scenario::ReadAfterBucketExport, 2, "a read lacks an exported row");
-    assert_eq!(
-        failure_count, 0,
-        "known issue: an export from the bucket can be ahead of the owner"
-    );
+    assert_seeds_pass(Scenario::ReadAfterBucketExport, 6);
 }
 
 #[test]

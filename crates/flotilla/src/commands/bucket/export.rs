@@ -28,6 +28,7 @@ pub struct BucketExportArguments {
 
 pub fn export_from_bucket(arguments: &BucketExportArguments) -> Result<()> {
     run_on_bucket(&arguments.bucket, async |bucket| {
+        bucket.reader.omit_pending_commits();
         let (name, mut output) = (&arguments.export.name, arguments.export.create_output()?);
         match arguments.export.get_format() {
             Format::Sqlite => {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use flotilla_format::LogBucketEntry;
-use flotilla_node::abandon_log_buckets;
+use flotilla_node::{abandon_log_buckets, describe_newer_object, find_newer_object};
 use flotilla_store::{LogBucketFailure, LogBucketSettings, LogBuckets, Store, read_registry};
 use futures::future::join_all;
 
 use super::READ_TIMEOUT;
+use crate::commands::exit::Failure;
 
 /// Gives up the log buckets `names`, if there are any.
 pub async fn abandon_log_stores(
@@ -34,6 +35,9 @@ pub async fn open_log_stores(
     store: Store,
     settings: LogBucketSettings,
 ) -> Result<(Store, Vec<String>)> {
+    if let Some(key) = find_newer_object(&store).await {
+        return Err(Error::new(Failure::BucketDamaged(1)).context(describe_newer_object(&key)));
+    }
     let registry = read_registry(&store).await?.map(|stored| stored.value).unwrap_or_default();
     let mut entries = [&registry.current[..], &registry.retired].concat();
     let names: Vec<_> = entries.iter().map(LogBucketEntry::get_name).collect();

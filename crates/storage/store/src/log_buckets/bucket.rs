@@ -12,8 +12,8 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::StoreConnector;
 use super::identity::Identity;
+use super::{ReadState, StoreConnector};
 use crate::{Method, Store, StoreBackends, StoreError, StoreUrl, TrafficClass};
 
 /// Below the idle timeout of a connection, so that an idle node's next commit finds one.
@@ -37,6 +37,7 @@ pub struct LogBucket {
     pub url: StoreUrl,
     /// One for each request that has failed or is in flight after the other buckets have formed a quorum.
     pub late_request_permits: Arc<Semaphore>,
+    pub reads: ReadState,
     /// It has its own limits, latencies and deletion queue, so that a dead bucket blocks no other.
     store: Store,
     identity: Arc<Identity>,
@@ -63,6 +64,7 @@ impl LogBucket {
         Ok(Self {
             url,
             late_request_permits: Arc::new(Semaphore::new(MAX_LATE_REQUEST_COUNT)),
+            reads: ReadState::default(),
             store: Store::new(runtime.clone(), &backends),
             identity,
             is_down: AtomicBool::new(false),

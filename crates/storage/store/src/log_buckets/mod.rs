@@ -3,6 +3,7 @@
 mod bucket;
 mod diagnosis;
 mod identity;
+mod read_state;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 pub use self::bucket::{LogBucket, LogBucketState};
 pub use self::diagnosis::LogBucketFailure;
 pub use self::identity::ConnectionCheck;
+pub use self::read_state::ReadState;
 use crate::{ObjectError, Store, StoreBackend, StoreUrl, Versioned};
 
 /// Creates backends, each with connections of its own.

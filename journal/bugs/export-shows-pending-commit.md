@@ -1,0 +1,14 @@
+# An export from the bucket showed a pending commit
+
+Found by an independent model audit, as an expected failure that no page listed. `export --store` had a row that a later read lacked.
+
+**Cause.** It took every stored batch. The owner shows a commit only once it has the store's response, and a sealer may discard a batch that is in one of three buckets.
+
+**Fix.** The export waits until a heartbeat covers its last entry, or the log is sealed. The second later heartbeat was written after the export began, so it covers all earlier acknowledgments, and the export ends there.
+
+**Test.** `read_is_not_older_than_an_earlier_export_from_the_bucket`, which was that expected failure.
+
+**Still open.** If the owner is silent and nobody seals it, the export must keep the last entries, which may be acknowledged. A paused owner can lack one for a moment after it resumes. And without one log bucket, a batch in only one of the others may be acknowledged, or may be discarded by a later sealer.
+Only a write could decide that, and an export has read access alone. `takeover_discards_no_commit_of_an_export_without_one_log_bucket` is expected to fail.
+
+**Cost.** An export starts up to 2 s later beside a busy node, and 5 s after a kill of all nodes.
