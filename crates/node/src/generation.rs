@@ -87,14 +87,15 @@ impl Generations {
     }
 
     /// Stores the next generation in the main bucket, and then in `quorum_size` of `buckets`, or in a marker if there
-    /// are none. Returns `None` if another node has advanced it first.
+    /// are none. If another node with these buckets is first, it records that one's instead. Returns the generation, and
+    /// whether it is its own, or `None` if any other node is first.
     pub async fn advance(
         self,
         store: &Store,
         main_name: &str,
         buckets: &[Arc<LogBucket>],
         quorum_size: usize,
-    ) -> Option<Generation> {
+    ) -> Option<(Generation, bool)> {
         let previous_number = match self.main.value {
             Some(previous) => previous.number,
             None => list_markers(store).await.pop().unwrap_or(0),
@@ -106,7 +107,16 @@ impl Generations {
             log_buckets: buckets.iter().map(|bucket| bucket.get_id()).collect(),
         };
         let outcome = store.put_if(GENERATION_KEY, value.encode(), self.main.condition).await;
-        let PutOutcome::Stored(_) = outcome else { return None };
+        let (value, is_own) = match outcome {
+            PutOutcome::Stored(_) => (value, true),
+            PutOutcome::Superseded(object) => {
+                let other = StoredGeneration::from_object(object).value?;
+                let is_equivalent = other.number >= value.number
+                    && (&other.main_name, &other.log_buckets)
+                        == (&value.main_name, &value.log_buckets);
+                (is_equivalent.then_some(other)?, false)
+            }
+        };
         if buckets.is_empty() {
             store.put(&format_generation_marker_key(value.number), Bytes::new()).await;
             store.enqueue_deletion(vec![format_generation_marker_key(previous_number)]);
@@ -119,7 +129,7 @@ impl Generations {
         (&mut writes).take(quorum_size).count().await;
         let timer = store.get_runtime().sleep(LATE_WRITE_TIMEOUT);
         store.get_runtime().spawn(store.get_pool(), writes.take_until(timer).collect::<()>());
-        Some(value)
+        Some((value, is_own))
     }
 }
 
@@ -169,10 +179,8 @@ pub(crate) async fn renew_generation(store: Store, log: Arc<Log>) {
                 buckets.iter().for_each(|bucket| bucket.record_loss());
                 return std::future::pending().await;
             }
-            match generations.advance(&store, main_name, &buckets, quorum_size).await {
-                Some(next_value) => (Some(next_value), true),
-                None => (value, false),
-            }
+            let next = generations.advance(&store, main_name, &buckets, quorum_size).await;
+            next.map_or((value, false), |(next_value, is_own)| (Some(next_value), is_own))
         };
         let Some((value, is_writer)) = runtime.run_with_timeout(RENEWAL_TIMEOUT, renewal).await
         else {

@@ -314,6 +314,8 @@ impl Cluster {
                 self.own.update_state(|state| {
                     (state.is_suspect, state.durable_lsn) = (is_suspect, durable_lsn)
                 });
+                let lacks_log_quorum = self.health_monitor.lacks_log_quorum();
+                self.own.update_state(|state| state.lacks_log_quorum = lacks_log_quorum);
                 let state = *self.own.state.lock();
                 return encode_reply(&PingReply { needs_takeover, state }, Bytes::new());
             }

@@ -148,9 +148,15 @@ impl HealthMonitor {
         self.checks.lock().values().any(is_match)
     }
 
+    /// A whole zone can lose its log quorum, and its peers would then take most rounds of each comparison.
     fn find_accepting_peer(&self, index: usize) -> Option<Arc<Member>> {
-        let peers = self.directory.get_peers().into_iter().filter(|peer| peer.is_accepting());
-        peers.cycle().nth(index)
+        let mut peers = self.directory.get_peers();
+        peers.retain(|peer| peer.is_accepting());
+        let has_quorum = |peer: &Arc<Member>| !peer.state.lock().lacks_log_quorum;
+        if peers.iter().any(has_quorum) {
+            peers.retain(has_quorum);
+        }
+        peers.into_iter().cycle().nth(index)
     }
 
     /// Returns that of the step's real traffic. The heartbeat shows a node without commits that its writes stall.
@@ -159,11 +165,18 @@ impl HealthMonitor {
         match step {
             COMMIT => {
                 let age = self.heartbeat_times.lock().0.map(|t| self.runtime.get_elapsed_time(t));
-                let stalled_time = log.get_stalled_time().max(age.unwrap_or_default());
+                let stalled_time = log
+                    .get_stalled_time()
+                    .max(age.unwrap_or_default())
+                    .max(log.get_unconfirmed_time());
                 let overdue_size =
                     (stalled_time >= 2 * self.get_round_duration()).then_some(MIN_PROBE_BYTES);
                 Progress { overdue_size, success_count: log.get_durable_lsn().0 }
             }
+            (Get, Log) if log.get_unconfirmed_time() >= MIN_TIMEOUT => Progress {
+                overdue_size: Some(MIN_PROBE_BYTES),
+                ..log.get_progress(Get, Log.into(), size)
+            },
             (method, objects @ (Log | Blobs)) => log.get_progress(method, objects.into(), size),
             (method, objects) => store.get_progress(method, objects.into(), size),
         }

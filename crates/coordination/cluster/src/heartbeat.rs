@@ -35,12 +35,13 @@ impl HealthMonitor {
         Some((heartbeat, report?))
     }
 
+    pub fn lacks_log_quorum(&self) -> bool {
+        self.log.has_log_buckets() && self.get_stall_time(COMMIT) >= MIN_TIMEOUT
+    }
+
     fn encode_heartbeat(&self, heartbeat: &Heartbeat) -> Bytes {
         let bytes = self.log.encode_heartbeat(heartbeat);
-        if !self.log.has_log_buckets()
-            || self.get_stall_time(COMMIT) < MIN_TIMEOUT
-            || is_mutated(Mutation::HideMissingQuorum)
-        {
+        if !self.lacks_log_quorum() || is_mutated(Mutation::HideMissingQuorum) {
             return bytes;
         }
         let report = MissingQuorum { has_joined: self.has_joined.load(Ordering::Relaxed) };

@@ -63,6 +63,8 @@ pub(crate) struct MemberState {
     pub is_saturated: bool,
     /// Its check of a step is likely to end in a takeover.
     pub is_suspect: bool,
+    /// It can then replace no member, and so does not count as a watcher.
+    pub lacks_log_quorum: bool,
     pub slowness: Option<Slowness>,
     pub log_latency: Duration,
     /// The moving average of how late its timer is.

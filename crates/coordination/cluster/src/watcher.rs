@@ -59,14 +59,15 @@ impl Watcher {
     /// failures are found in a few steps. Pings overlap, so a member whose replies are late but steady is never silent.
     pub fn start_pings(self: &Arc<Self>) {
         let (own, view) = (&self.directory.own, self.directory.get_view());
-        let (mut late_count, mut round_trips) = (0, Vec::new());
+        let (mut late_count, mut stalled_count, mut round_trips) = (0, 0, Vec::new());
         for (index, member) in view.get_successors(own.incarnation).enumerate() {
             let mut detector = member.detector.lock();
             // A check runs to its end, even if the member has dropped out of the set.
-            if index < MAX_SAMPLE_SIZE.min(WATCHED_MEMBER_COUNT + 2 * late_count)
+            if index < MAX_SAMPLE_SIZE.min(WATCHED_MEMBER_COUNT + 2 * late_count + stalled_count)
                 || detector.is_checking
             {
                 late_count += usize::from(!detector.silent_time.is_zero());
+                stalled_count += usize::from(member.state.lock().lacks_log_quorum);
                 round_trips.extend(detector.round_trips.front().copied());
                 detector.silent_time += PING_INTERVAL;
                 self.runtime.spawn(Pool::Log, self.clone().ping(member.clone()));

@@ -178,6 +178,9 @@ async fn start_with_plain_secret(store: &Cluster, secret: [u8; 32]) -> Cluster {
     let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
     *checksum = xxhash_rust::xxh3::xxh3_64(content).to_le_bytes();
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    // Earlier releases write none, so it would show an older copy of the `cluster` object.
+    let generation_url = get_cluster_object_url(store).replace("/cluster", "/generation");
+    client.delete(generation_url).send().await.unwrap().error_for_status().unwrap();
     client
         .put(get_cluster_object_url(store))
         .body(bytes)

@@ -86,7 +86,7 @@ impl BucketQuorum {
         self.run_step(Generations::read_objects(&self.store, &self.buckets, self.quorum_size)).await
     }
 
-    /// Returns false if another node has advanced the generation since `generations` were read.
+    /// Returns false if a node with other buckets has advanced the generation since `generations` were read.
     pub async fn advance_generation(&self, generations: Generations) -> Result<bool, StartError> {
         let Self { store, main_name, buckets, quorum_size } = self;
         let renewal = generations.advance(store, main_name, buckets, *quorum_size);

@@ -40,6 +40,8 @@ struct ConfirmationState {
     /// All tickets below this one are confirmed.
     first_unconfirmed: ConfirmationTicket,
     waiters: Vec<(ConfirmationTicket, oneshot::Sender<()>)>,
+    /// The send time of the first request after the last success.
+    stall_start_time: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl Confirmations {
     pub fn record_success(&self, ticket: ConfirmationTicket) {
         let mut state = self.state.lock();
         state.first_unconfirmed = state.first_unconfirmed.max(ConfirmationTicket(ticket.0 + 1));
+        state.stall_start_time = None;
         let waiters: Vec<_> =
             state.waiters.extract_if(.., |(waiting, _)| *waiting <= ticket).collect();
         drop(state);
@@ -93,6 +96,14 @@ impl Log {
         if !self.has_read_lease() {
             self.confirmations.request_ticket(self.begin_read());
         }
+    }
+
+    /// Returns for how long no quorum of the log buckets has confirmed a read, or 0 without log buckets. An idle node
+    /// tries once a second.
+    pub fn get_unconfirmed_time(&self) -> Duration {
+        let start_time = self.confirmations.state.lock().stall_start_time;
+        let start_time = start_time.filter(|_| self.has_log_buckets());
+        start_time.map_or(Duration::ZERO, |time| self.runtime.get_elapsed_time(time))
     }
 
     fn has_read_lease(&self) -> bool {
@@ -133,6 +144,7 @@ impl Log {
         loop {
             let ticket = self.confirmations.take_request_ticket();
             let send_time = self.runtime.get_monotonic_time();
+            self.confirmations.state.lock().stall_start_time.get_or_insert(send_time);
             self.runtime.spawn(Pool::Log, self.clone().confirm_ticket(ticket, send_time));
             // While no request succeeds, new reads must not add requests without limit.
             let is_failing = oldest_waiting_time.is_some_and(|(waiting_ticket, time)| {

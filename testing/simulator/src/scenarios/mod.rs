@@ -157,6 +157,8 @@ pub enum Scenario {
     ZoneLossAfterReturn,
     /// A node that starts slowly, with outdated log stores, must not undo a later change.
     SlowStartWithOutdatedBuckets,
+    /// A node that only reads is replaced when it cannot confirm reads in the log buckets.
+    ReadsWithoutLogQuorum,
     /// Log buckets are retired after their endpoints have changed.
     ChangeAfterNewEndpoints,
     /// A takeover does not wait for a log bucket that is slow, or answers no read.
@@ -752,6 +754,7 @@ impl Scenario {
             Self::ChangeAfterNewEndpoints => {
                 log_bucket_reads::run_change_after_new_endpoints().await
             }
+            Self::ReadsWithoutLogQuorum => zone_partitions::run_reads_without_log_quorum().await,
             Self::SlowStartWithOutdatedBuckets => {
                 zone_outages::run_slow_start_with_outdated_buckets().await
             }

@@ -1,14 +1,16 @@
-//! Partitions between zones, in which both sides keep the main bucket.
+//! Partitions between zones, in which the side with a log quorum keeps the main bucket.
 
 use std::time::Duration;
 
-use flotilla_checker::Rule;
+use flotilla_checker::{OperationKind, Rule};
 use flotilla_format::keys::NODE_PREFIX;
 
-use super::script::{measure_duration, require_duration, run_script, wait_for_condition};
+use super::script::{
+    measure_duration, require_duration, require_success, run_script, wait_for_condition,
+};
 use crate::client::Target;
 use crate::cluster::ClusterConfig;
-use crate::environment::{Effect, Phase, ZONE_COUNT};
+use crate::environment::{Effect, Method, Phase, ZONE_COUNT};
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
 
@@ -22,6 +24,7 @@ pub async fn run_zone_partition() -> Result<(), Failure> {
         &[0, 1, 2],
         &[0, 1, 2, 3],
         &[0, 1, 3, 6],
+        &[0, 1, 3, 6, 9],
         &[0, 1, 2, 3, 4, 5],
     ]);
     let mut config = ClusterConfig::new(indexes[indexes.len() - 1] + 1, 12, 12).with_zones();
@@ -45,9 +48,17 @@ pub async fn run_zone_partition() -> Result<(), Failure> {
         let (incarnations, target) = (list_incarnations(), Target::Only(survivors[0].index));
 
         let effect = random::choose_item(&[Effect::Hold, Effect::Fail]);
-        let mut cuts = cluster.cut_links(effect, move |a, b| is_inside(a) != is_inside(b));
+        let mut cuts = Vec::new();
+        let (cuts_peers, cuts_main_bucket) =
+            random::choose_item(&[(true, false), (true, false), (true, true), (false, false)]);
+        if cuts_peers {
+            cuts.extend(cluster.cut_links(effect, move |a, b| is_inside(a) != is_inside(b)));
+        }
         cuts.push(cluster.intercept_store(Phase::Request, effect, move |request| {
-            request.get_bucket_zone().is_some_and(|z| (z == zone) != is_inside(request.machine))
+            match request.get_bucket_zone() {
+                Some(bucket_zone) => (bucket_zone == zone) != is_inside(request.machine),
+                None => cuts_main_bucket && is_inside(request.machine) != has_one_bucket,
+            }
         }));
         let (result, duration) = measure_duration(cluster.write_all_databases(target)).await;
         let result =
@@ -63,7 +74,7 @@ pub async fn run_zone_partition() -> Result<(), Failure> {
         require(cluster.store.list_objects(NODE_PREFIX).len() <= record_count, || {
             "nodes are still being replaced".to_owned()
         })?;
-        require(!others.iter().any(|m| m.is_ready()), || {
+        require(cuts_main_bucket || !others.iter().any(|m| m.is_ready()), || {
             "a node without a quorum is ready".to_owned()
         })?;
 
@@ -93,6 +104,27 @@ pub async fn run_partition_with_shared_outage() -> Result<(), Failure> {
         require(cluster.machines[0].get_incarnation() == incarnations[0], || {
             "the node with the lowest address was fenced".to_owned()
         })
+    })
+    .await
+}
+
+/// A node without commits loses all requests to the log buckets, or only its reads. It still reaches its peers.
+pub async fn run_reads_without_log_quorum() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 3, 3).with_zones(), async |cluster| {
+        let (index, spares_uploads) = (cluster.find_owner(0)?.index, random::generate_bool(0.5));
+        cluster.store.profile.lock().reconnection_probability = 0.0;
+        let _cut = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == index
+                && request.bucket.is_some()
+                && (request.method == Method::Get || !spares_uploads)
+        });
+        let read = cluster.run_operation(Target::AnyExcept(index), OperationKind::Read, 0);
+        let (outcome, duration) = measure_duration(read).await;
+        require_success("a read", [outcome]).and(require_duration(
+            "a read",
+            duration,
+            TAKEOVER_LIMIT,
+        ))
     })
     .await
 }

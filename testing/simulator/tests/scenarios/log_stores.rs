@@ -53,6 +53,11 @@ fn side_with_a_log_quorum_serves_within_5_s_of_a_partition() {
 }
 
 #[test]
+fn node_that_cannot_confirm_reads_is_replaced() {
+    assert_seeds_pass(Scenario::ReadsWithoutLogQuorum, 10);
+}
+
+#[test]
 fn partition_without_any_log_quorum_fences_no_node() {
     assert_seeds_pass(Scenario::PartitionWithSharedOutage, 10);
 }
