@@ -136,6 +136,7 @@ static void flotillaCodeSpillState(struct Parse *parse, int rowSetRegister);
 static int flotillaCodeRowSetSpill(struct Parse *parse, int rowSetRegister, int keyRegister);
 static void flotillaCodeSpilledLoopStart(struct Vdbe *vdbe, int rowSetRegister, int keyRegister, int cursor);
 static void flotillaCodeSpilledLoopEnd(struct Vdbe *vdbe, int rowSetRegister, int loopAddress, int cursor);
+static int flotillaCodeDuplicateTest(struct Vdbe *vdbe, int rowSetRegister, int keyRegister, int cursor, int batch);
 static int flotillaReduceRuns(struct VdbeSorter *sorter);
 
 /* The operations of `flotillaRunOperation`. SQLite does not use P2 of this opcode. */

@@ -316,6 +316,16 @@ pub const PATCHES: &[Patch] = &[
         "sqlite3VdbeGoto(v, addrLoop);\n      sqlite3VdbeJumpHere(v, addrLoop);",
         "$0 flotillaCodeSpilledLoopEnd(v, iRowSet, addrLoop, iEphCur);",
     ),
+    // An OR that searches several indexes collects the rowids that it has returned.
+    patch_unique("int regRowset = 0;", "$0 int spillCursor = 0;"),
+    patch_unique(
+        "sqlite3VdbeAddOp2(v, OP_Null, 0, regRowset);",
+        "flotillaCodeSpillState(pParse, regRowset); spillCursor = pParse->nTab++;",
+    ),
+    patch_unique(
+        "sqlite3VdbeAddOp4Int(v, OP_RowSetTest, regRowset, 0,\n                                          regRowid, iSet);",
+        "flotillaCodeDuplicateTest(v, regRowset, regRowid, spillCursor, iSet);",
+    ),
     // A sorter sums the largest row of each run, which its merge may hold at once.
     patch_unique("struct SortSubtask {", "$0 i64 flotillaMergeBytes;"),
     patch_unique(

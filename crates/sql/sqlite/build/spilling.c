@@ -5,7 +5,7 @@
 /* The limit on the rows that a sorter's merge holds at once. Their buffers can be twice as large. */
 #define FLOTILLA_MAX_MERGE_BYTES (32 << 20)
 
-/* The offsets of the registers that follow the RowSet of a DELETE. */
+/* The offsets of the registers that follow a RowSet. */
 enum { FLOTILLA_HAS_SPILLED = 1, FLOTILLA_EMPTY_RECORD, FLOTILLA_FREE_COUNT };
 
 static void flotillaCodeSpillState(Parse *parse, int rowSetRegister){
@@ -13,6 +13,14 @@ static void flotillaCodeSpillState(Parse *parse, int rowSetRegister){
   parse->nMem += FLOTILLA_FREE_COUNT;
   sqlite3VdbeAddOp3(parse->pVdbe, OP_Null, 0, rowSetRegister, rowSetRegister + FLOTILLA_EMPTY_RECORD);
   sqlite3VdbeAddOp2(parse->pVdbe, OP_Integer, FLOTILLA_MAX_ROWSET_COUNT, rowSetRegister + FLOTILLA_FREE_COUNT);
+}
+
+/* Opens an empty ephemeral table, unless the RowSet has one already. */
+static void flotillaCodeSpillTable(Vdbe *vdbe, int rowSetRegister, int cursor){
+  int skipAddress = sqlite3VdbeAddOp1(vdbe, OP_NotNull, rowSetRegister + FLOTILLA_HAS_SPILLED);
+  sqlite3VdbeAddOp3(vdbe, OP_OpenEphemeral, cursor, 0, rowSetRegister + FLOTILLA_EMPTY_RECORD);
+  sqlite3VdbeAddOp2(vdbe, OP_Integer, 1, rowSetRegister + FLOTILLA_HAS_SPILLED);
+  sqlite3VdbeJumpHere(vdbe, skipAddress);
 }
 
 static void flotillaCodeRowSetTransfer(Vdbe *vdbe, int rowSetRegister, int keyRegister, int cursor){
@@ -27,10 +35,7 @@ static int flotillaCodeRowSetSpill(Parse *parse, int rowSetRegister, int keyRegi
   Vdbe *vdbe = parse->pVdbe;
   int cursor = parse->nTab++;
   int skipAddress = sqlite3VdbeAddOp3(vdbe, OP_IfPos, rowSetRegister + FLOTILLA_FREE_COUNT, 0, 1);
-  int openAddress = sqlite3VdbeAddOp1(vdbe, OP_NotNull, rowSetRegister + FLOTILLA_HAS_SPILLED);
-  sqlite3VdbeAddOp3(vdbe, OP_OpenEphemeral, cursor, 0, rowSetRegister + FLOTILLA_EMPTY_RECORD);
-  sqlite3VdbeAddOp2(vdbe, OP_Integer, 1, rowSetRegister + FLOTILLA_HAS_SPILLED);
-  sqlite3VdbeJumpHere(vdbe, openAddress);
+  flotillaCodeSpillTable(vdbe, rowSetRegister, cursor);
   flotillaCodeRowSetTransfer(vdbe, rowSetRegister, keyRegister, cursor);
   sqlite3VdbeAddOp2(vdbe, OP_Integer, FLOTILLA_MAX_ROWSET_COUNT, rowSetRegister + FLOTILLA_FREE_COUNT);
   sqlite3VdbeJumpHere(vdbe, skipAddress);
@@ -55,6 +60,24 @@ static void flotillaCodeSpilledLoopEnd(Vdbe *vdbe, int rowSetRegister, int loopA
   int skipAddress = sqlite3VdbeAddOp1(vdbe, OP_IsNull, rowSetRegister + FLOTILLA_HAS_SPILLED);
   sqlite3VdbeAddOp2(vdbe, OP_Next, cursor, loopAddress - 2);
   sqlite3VdbeJumpHere(vdbe, skipAddress);
+}
+
+/*
+** Replaces OP_RowSetTest in the term `batch` of an OR, where the last term is -1 and adds no rowid. A full RowSet is only
+** tested, and an ephemeral table gets the further rowids. Returns the address of the jump that a duplicate takes.
+*/
+static int flotillaCodeDuplicateTest(Vdbe *vdbe, int rowSetRegister, int keyRegister, int cursor, int batch){
+  int freeAddress = sqlite3VdbeAddOp3(vdbe, OP_IfPos, rowSetRegister + FLOTILLA_FREE_COUNT, 0, batch>=0);
+  int fullTestAddress = sqlite3VdbeAddOp4Int(vdbe, OP_RowSetTest, rowSetRegister, 0, keyRegister, -1);
+  flotillaCodeSpillTable(vdbe, rowSetRegister, cursor);
+  sqlite3VdbeAddOp3(vdbe, OP_NotExists, cursor, sqlite3VdbeCurrentAddr(vdbe) + 2, keyRegister);
+  sqlite3VdbeJumpHere(vdbe, fullTestAddress);
+  int duplicateAddress = sqlite3VdbeAddOp0(vdbe, OP_Goto);
+  if( batch>=0 ) sqlite3VdbeAddOp3(vdbe, OP_Insert, cursor, rowSetRegister + FLOTILLA_EMPTY_RECORD, keyRegister);
+  sqlite3VdbeGoto(vdbe, sqlite3VdbeCurrentAddr(vdbe) + 2);
+  sqlite3VdbeJumpHere(vdbe, freeAddress);
+  sqlite3VdbeAddOp4Int(vdbe, OP_RowSetTest, rowSetRegister, duplicateAddress, keyRegister, batch);
+  return duplicateAddress;
 }
 
 /* Merges the `runCount` runs at `*offset` of the task's file, and appends the result to `output` as one run. */

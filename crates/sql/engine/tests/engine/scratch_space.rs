@@ -138,6 +138,23 @@ fn delete_with_a_foreign_key_exceeds_the_memory_limit() {
     }
 }
 
+/// The rowids of the first two terms would occupy 17 MB. The outer loop starts the search twice.
+#[test]
+fn search_of_several_indexes_exceeds_the_memory_limit() {
+    let Fixture { mut client, .. } = create_fixture_with_memory(1024 * MIB, MIB, 12 * MIB);
+    client.execute_all(&[
+        "CREATE TABLE events(time)",
+        "CREATE INDEX by_time ON events(time)",
+        "INSERT INTO events SELECT value FROM generate_series(1, 700001)",
+    ]);
+    let sql = "SELECT count(*), sum(time) FROM generate_series(0, 1) CROSS JOIN events
+        WHERE likelihood(time BETWEEN value AND 200000, 0.001) OR likelihood(time BETWEEN 100000 AND 699999, 0.001)
+           OR likelihood(time BETWEEN 690000 AND 700000, 0.001)";
+    let plan = client.execute(&format!("EXPLAIN QUERY PLAN {sql}"));
+    assert!(plan.contains("MULTI-INDEX OR"), "{plan}");
+    assert_eq!(client.execute(sql), "1400000,490000700000");
+}
+
 /// Each row is a run of the sorter, and needs a buffer of 2 MiB in a merge.
 #[test]
 fn sort_of_large_rows_exceeds_the_memory_limit() {
