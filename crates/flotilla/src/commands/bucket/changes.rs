@@ -1,7 +1,6 @@
 //! Follows a database through the manifests of its shard, and collects the pages that may have changed.
 //!
-//! Page hashes are not compared, since tenants can make them collide. A page is unchanged if no new layer has it,
-//! or only a layer that a merge has written.
+//! Page hashes are not compared, since tenants can make them collide. A page is unchanged if no new layer has it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -76,9 +75,12 @@ impl<'a> ChangeTracker<'a> {
         );
         let has_same_epoch = view.epoch == state.view.epoch;
         if !(has_same_epoch && new.transaction_id == old.transaction_id) {
-            let is_next =
-                has_same_epoch && view.manifest_version == state.view.manifest_version + 1;
-            let mut layer_pages = stream::iter(list_changing_layers(&old, &new, is_next))
+            let mut layers = list_changing_layers(&old, &new);
+            if !has_same_epoch {
+                // A takeover or a repair may have discarded a large commit, which uncovers older layers.
+                layers.extend(list_changing_layers(&new, &old));
+            }
+            let mut layer_pages = stream::iter(layers)
                 .map(|layer| self.list_layer_pages(layer, new.page_size))
                 .buffer_unordered(CONCURRENT_INDEX_COUNT);
             while let Some(pages) = layer_pages.try_next().await? {
@@ -107,15 +109,11 @@ impl<'a> ChangeTracker<'a> {
     }
 }
 
-/// Returns the layers of `new` that may hold changes since `old`. `is_next` says that only one snapshot lies between
-/// them. A snapshot adds at most one layer of changes to a region, as its newest, and merges change no page.
-fn list_changing_layers(old: &Version, new: &Version, is_next: bool) -> Vec<LayerRef> {
+/// Returns the layers of `new` that may hold changes since `old`.
+fn list_changing_layers(old: &Version, new: &Version) -> Vec<LayerRef> {
     let get_position = |layer: &LayerRef| (layer.pack, layer.offset);
     let known: BTreeSet<_> =
         old.layers.iter().map(|layer| get_position(&layer.reference)).collect();
-    let regions =
-        new.layers.chunk_by(|first, second| first.reference.region == second.reference.region);
-    let candidates = regions.flat_map(|layers| if is_next { &layers[..1] } else { layers });
-    let references = candidates.map(|layer| layer.reference);
+    let references = new.layers.iter().map(|layer| layer.reference);
     references.filter(|layer| !known.contains(&get_position(layer))).collect()
 }
