@@ -1,5 +1,7 @@
 # The archive
 
+[archive-completeness.md](archive-completeness.md) has replaced the rules below for gaps, reports and copies of the main bucket.
+
 ## Problem
 
 The loss of the main bucket was total. An asynchronous copy of it has manifests without their packs, and segments that a node record no longer lists.

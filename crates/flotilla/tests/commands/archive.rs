@@ -340,6 +340,78 @@ async fn missing_chunk_after_the_last_base_is_reported() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn recovery_names_what_each_deleted_object_costs_also_when_it_is_repeated() {
+    let archive = Archive::start().await;
+    let config = archive.configure_cluster(1).with_node_flag("--shard-count", "1");
+    let config = config.with_node_flag("--segment-period", "100ms");
+    let config = config.with_node_flag("--snapshot-period", "1h");
+    let source = Harness::new(Cluster::start(config).await.unwrap());
+    create_items(&source, "shop", 3).await;
+    source.run_command("db fork shop copy").await.expect_success();
+    archive.wait_until_complete().await;
+    create_items(&source, "last", 3).await;
+    archive.wait_until_complete().await;
+    drop(source);
+    // The damage adds up.
+    for (key, expected) in [
+        (archive.list_keys("cluster").await.remove(0), "object cluster is missing"),
+        (archive.list_keys("timeline").await.remove(0), "object timeline is missing"),
+        (archive.list_keys("layers").await.remove(0), "database copy is absent"),
+        (archive.list_keys("records").await.pop().unwrap(), "no intact object in records/0/"),
+    ] {
+        archive.delete_object(&key).await;
+        let target = start_empty_store(ClusterConfig::new_small(BINARY, 0)).await;
+        for _ in 0..2 {
+            let command = format!("restore --from {} --store STORE", archive.url);
+            let outcome = target.run_command(&command).await;
+            assert!(
+                outcome.exit_code == Some(4) && outcome.stdout.contains(expected),
+                "{outcome:?}"
+            );
+        }
+        target.run_command("export shop shop.db --store STORE").await.expect_success();
+        assert_eq!(query_file(&target.get_path("shop.db"), COUNT_ITEMS), 3);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_omits_the_archived_commits_of_an_abandoned_log_store() {
+    let archive = Archive::start().await;
+    let config = ClusterConfig { log_store_count: 1, ..archive.configure_cluster(1) };
+    let config = config.with_node_flag("--snapshot-period", "1h");
+    let source = Harness::new(Cluster::start(config).await.unwrap());
+    let (cluster, client) = (&source.cluster, source.cluster.get_client(0));
+    create_items(&source, "shop", 3).await;
+    let has_segments = async || {
+        let store = cluster.get_log_store(0);
+        let prefix = format!("{STORE_PREFIX}/log/");
+        let keys = store.process.control.list_keys(&store.bucket, &prefix).await?;
+        ensure!(keys.is_empty(), "{keys:?} remain");
+        Ok(())
+    };
+    wait_until("segments have all records", has_segments).await.unwrap();
+    // So no heartbeat shows the next commits.
+    let outage = Fault::new(FaultEffect::Hang).with_caller("node-0");
+    cluster.get_store().add_fault(outage).await.unwrap();
+    for _ in 0..3 {
+        client.execute_sql("shop", &["INSERT INTO items (label) VALUES ('lost')"]).await.unwrap();
+    }
+    archive.wait_until_complete().await;
+    cluster.kill_all_nodes();
+    cluster.get_log_store(0).process.kill();
+    cluster.get_store().clear_faults().await.unwrap();
+    let repair = "repair --store STORE --yes --abandon-log-store s3://log-0/data";
+    source.run_command(repair).await.expect_success();
+    cluster.replace_log_store(0).await.unwrap();
+    cluster.start_stopped_nodes(CacheState::Deleted).await.unwrap();
+    cluster.wait_until_healthy().await.unwrap();
+    client.execute_sql("shop", &["DELETE FROM items WHERE id = 1"]).await.unwrap();
+    archive.wait_until_complete().await;
+    archive.harness.run_command("export shop shop.db --store STORE").await.expect_success();
+    assert_eq!(query_file(&archive.harness.get_path("shop.db"), COUNT_ITEMS), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn history_of_a_recovered_cluster_keeps_its_start_through_a_kill() {
     let archive = Archive::start().await;
     let source = Harness::new(Cluster::start(archive.configure_cluster(1)).await.unwrap());
@@ -397,7 +469,21 @@ async fn recover_deleted_parent_of_fork(awaits_base: bool) -> i64 {
     wait_until("the deletion is archived", has_deletion).await.unwrap();
     drop(source);
 
-    let (target, _) = archive.recover_cluster("").await;
+    let target = start_empty_store(ClusterConfig::new_small(BINARY, 0)).await;
+    let command = format!("restore --from {} --store STORE", archive.url);
+    let outcome = target.run_command(&command).await;
+    // Its pack counts as missing once that is 10 s behind.
+    let expected = if outcome.exit_code == Some(4) {
+        "database renamed is absent"
+    } else {
+        "Database renamed was created later"
+    };
+    assert!(
+        matches!(outcome.exit_code, Some(0 | 4)) && outcome.stdout.contains(expected),
+        "{outcome:?}"
+    );
+    target.run_command("verify --store STORE").await.expect_success();
+    target.cluster.add_node().await.unwrap().wait_until_healthy().await.unwrap();
     let client = target.cluster.get_client(0);
     let token_client = client.with_token(Some(token.trim()));
     for (name, status) in [("renamed", 404), ("obsolete", 404), (&later_name, 200)] {

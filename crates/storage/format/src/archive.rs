@@ -147,6 +147,8 @@ pub struct ShardProblems {
     pub has_gap: bool,
     /// Those that are absent, at an earlier state or damaged.
     pub incomplete_databases: BTreeSet<DatabaseName>,
+    /// Those that were created after the complete time, and whose packs had not been copied yet. That is no damage.
+    pub pending_databases: BTreeSet<DatabaseName>,
     /// They name the objects. Other objects may have replaced those.
     pub causes: BTreeSet<String>,
 }

@@ -606,6 +606,7 @@ fn create_archive_objects()
     let problems = ShardProblems {
         has_gap: true,
         incomplete_databases: ["shop".parse().unwrap()].into(),
+        pending_databases: ["copy".parse().unwrap()].into(),
         causes: ["cause".to_owned()].into(),
     };
     (chunk, ArchiveProgress([(ShardId(5), progress)].into()), problems)

@@ -2,19 +2,32 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use flotilla_format::{LogEntry, Lsn, Sequence, ShardId};
+use bytes::Bytes;
+use flotilla_format::{BlobRef, LogEntry, Lsn, Payload, Sequence, ShardId};
 
 use crate::Log;
+
+/// The entries of a shard that is being claimed, or has just stopped, survive so many `retain_buffered_shards`.
+const MAX_UNOWNED_COUNT: u32 = 16;
 
 /// It is locked before `Log::state`.
 #[derive(Default)]
 pub(crate) struct ArchiveBuffer {
-    entries: BTreeMap<ShardId, VecDeque<LogEntry>>,
+    shards: BTreeMap<ShardId, ShardEntries>,
+    /// The records of the blobs whose entries have not been added yet, by id.
+    blobs: BTreeMap<u64, Bytes>,
     byte_count: u64,
     /// 0 without an archive.
     max_bytes: u64,
     /// The entries up to this one have been added, or dropped at the limit.
     last_lsn: Lsn,
+}
+
+#[derive(Default)]
+struct ShardEntries {
+    /// Ascending.
+    entries: VecDeque<LogEntry>,
+    unowned_count: u32,
 }
 
 fn count_bytes<'a>(entries: impl IntoIterator<Item = &'a LogEntry>) -> u64 {
@@ -25,42 +38,93 @@ impl ArchiveBuffer {
     /// Returns those of the consecutive `entries` up to `durable_lsn` that no earlier call has returned.
     pub fn select_new_entries(&mut self, entries: &[LogEntry], durable_lsn: Lsn) -> Vec<LogEntry> {
         let new_count = durable_lsn - std::mem::replace(&mut self.last_lsn, durable_lsn);
-        match self.byte_count < self.max_bytes {
-            true => entries[entries.len().saturating_sub(new_count as usize)..].to_vec(),
-            false => Vec::new(),
+        match self.max_bytes {
+            0 => Vec::new(),
+            _ => entries[entries.len().saturating_sub(new_count as usize)..].to_vec(),
         }
     }
 
-    pub fn add_entries(&mut self, entries: Vec<LogEntry>) {
-        for entry in entries {
+    pub fn add_entries(&mut self, entries: impl IntoIterator<Item = LogEntry>) {
+        for mut entry in entries {
+            if let Payload::Blob(blob) = entry.payload
+                && let Some(bytes) = self.remove_blob(blob)
+            {
+                entry.payload = Payload::Inline(bytes);
+            }
+            let shard = self.shards.entry(entry.shard).or_default();
             let byte_count = self.byte_count + entry.get_size() as u64;
-            if byte_count <= self.max_bytes {
-                self.byte_count = byte_count;
-                self.entries.entry(entry.shard).or_default().push_back(entry);
+            if byte_count <= self.max_bytes
+                && shard.entries.back().is_none_or(|last| last.sequence < entry.sequence)
+            {
+                (self.byte_count, shard.unowned_count) = (byte_count, 0);
+                shard.entries.push_back(entry);
             }
         }
+    }
+
+    pub fn remove_blob(&mut self, blob: BlobRef) -> Option<Bytes> {
+        self.blobs.remove(&blob.id).inspect(|bytes| self.byte_count -= bytes.len() as u64)
+    }
+
+    /// Blobs and inherited entries leave half of the buffer to the ordinary commits.
+    fn has_spare_capacity(&self, byte_count: u64) -> bool {
+        self.byte_count + byte_count <= self.max_bytes / 2
     }
 }
 
 impl Log {
     /// Starts to buffer entries, or frees the buffer.
     pub fn set_has_archive(&self, has_archive: bool) {
-        self.archive_buffer.lock().max_bytes =
-            self.config.max_unsegmented_bytes * u64::from(has_archive);
-        self.retain_buffered_shards(|_| has_archive);
+        let mut buffer = self.archive_buffer.lock();
+        match has_archive {
+            true => buffer.max_bytes = self.config.max_unsegmented_bytes,
+            false => *buffer = ArchiveBuffer { last_lsn: buffer.last_lsn, ..Default::default() },
+        }
     }
 
-    /// Removes the durable entries of `shard` up to the first one after `sequence` that the buffer lacks, and returns
-    /// those after `sequence`.
-    pub fn take_buffered_entries(&self, shard: ShardId, mut sequence: Sequence) -> Vec<LogEntry> {
+    /// Returns whether commits and their archiving go on after the loss of the main bucket.
+    pub fn archives_without_main_bucket(&self) -> bool {
+        !self.buckets.is_main_bucket() && self.archive_buffer.lock().max_bytes > 0
+    }
+
+    /// Keeps the record of a blob that is stored in the main bucket, until `remove_blob`.
+    pub(crate) fn buffer_blob(&self, blob: BlobRef, record_bytes: &Bytes) {
+        let (mut buffer, byte_count) = (self.archive_buffer.lock(), record_bytes.len() as u64);
+        if !self.buckets.is_main_bucket()
+            && buffer.has_spare_capacity(byte_count)
+            && buffer.blobs.insert(blob.id, record_bytes.clone()).is_none()
+        {
+            buffer.byte_count += byte_count;
+        }
+    }
+
+    /// `entries` are the last durable ones of an earlier owner, which may not have archived them.
+    pub fn buffer_inherited_entries(&self, entries: Vec<LogEntry>) {
+        let mut buffer = self.archive_buffer.lock();
+        if buffer.has_spare_capacity(count_bytes(&entries)) {
+            buffer.add_entries(entries);
+        }
+    }
+
+    /// Removes the durable entries of `shard` up to `max_sequence`, or up to the first one after `sequence` that the
+    /// buffer lacks, and returns those after `sequence`.
+    pub fn take_buffered_entries(
+        &self,
+        shard: ShardId,
+        mut sequence: Sequence,
+        max_sequence: Sequence,
+    ) -> Vec<LogEntry> {
         let buffer = &mut *self.archive_buffer.lock();
         let state = self.state.lock();
         let new_entries =
             buffer.select_new_entries(&state.unsegmented, state.batcher.get_durable_lsn());
         drop(state);
         buffer.add_entries(new_entries);
-        let (entries, mut taken_entries) = (buffer.entries.entry(shard).or_default(), Vec::new());
-        while let Some(entry) = entries.pop_front_if(|entry| entry.sequence <= sequence + 1) {
+        let (entries, mut taken_entries) =
+            (&mut buffer.shards.entry(shard).or_default().entries, Vec::new());
+        while let Some(entry) =
+            entries.pop_front_if(|entry| entry.sequence <= max_sequence.min(sequence + 1))
+        {
             buffer.byte_count -= entry.get_size() as u64;
             if entry.sequence > sequence {
                 sequence = entry.sequence;
@@ -74,17 +138,21 @@ impl Log {
     /// Returns the first of the last consecutive entries of `shard` in the buffer.
     pub fn find_buffered_start(&self, shard: ShardId) -> Option<Sequence> {
         let buffer = self.archive_buffer.lock();
-        let sequences = buffer.entries.get(&shard)?.iter().map(|entry| entry.sequence);
+        let sequences = buffer.shards.get(&shard)?.entries.iter().map(|entry| entry.sequence);
         sequences
             .rev()
             .reduce(|start, sequence| if sequence + 1 == start { sequence } else { start })
     }
 
-    /// Frees the entries of the shards that have another owner.
+    /// Frees the entries of the shards that have another owner. Call it periodically.
     pub fn retain_buffered_shards(&self, is_owned: impl Fn(ShardId) -> bool) {
         let buffer = &mut *self.archive_buffer.lock();
-        for (_, entries) in buffer.entries.extract_if(.., |shard, _| !is_owned(*shard)) {
-            buffer.byte_count -= count_bytes(&entries);
+        let is_expired = |id: &ShardId, shard: &mut ShardEntries| {
+            shard.unowned_count = if is_owned(*id) { 0 } else { shard.unowned_count + 1 };
+            shard.unowned_count > MAX_UNOWNED_COUNT
+        };
+        for (_, shard) in buffer.shards.extract_if(.., is_expired) {
+            buffer.byte_count -= count_bytes(&shard.entries);
         }
     }
 }

@@ -37,6 +37,9 @@ impl Log {
             .with_class(TrafficClass::Awaited)
             .with_fairness_key(database_id.0 as u64);
         let buckets = &MajoritySet::from_current(store).into_blob_buckets();
+        if buckets.is_main_bucket() {
+            self.buffer_blob(blob, &record_bytes);
+        }
         stream::iter(format_blob_keys(blob).enumerate())
             .for_each_concurrent(MAX_CONCURRENT_PARTS, |(index, key)| {
                 let end = record_bytes.len().min((index + 1) * PART_BYTES);
@@ -52,6 +55,7 @@ impl Log {
             self.retention.lock().discarded_blobs.push(blob);
         }
         self.state.lock().live_blob_ids.remove(&blob.id);
+        self.archive_buffer.lock().remove_blob(blob);
     }
 }
 

@@ -293,8 +293,14 @@ async fn load_replica(
         } else {
             account.force_charge(Kind::Inherited, 0)
         };
+        replica.recent_entries = context.log.archives_without_main_bucket().then(Default::default);
         match replica.replay_within_budget(entries, reservation).await? {
-            ControlFlow::Continue(()) => return Ok(Some(replica)),
+            ControlFlow::Continue(()) => {
+                if let Some(entries) = replica.recent_entries.take() {
+                    context.log.buffer_inherited_entries(entries.into_entries());
+                }
+                return Ok(Some(replica));
+            }
             // Records do not show the size of their pages. The replay frees its bytes for others, and starts again.
             ControlFlow::Break(bytes) => min_bytes = bytes + bytes / 2,
         }

@@ -17,6 +17,7 @@ use flotilla_store::{Store, Versioned};
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 
+use crate::archive::RecentEntries;
 use crate::contents::ShardContents;
 
 const MAX_CONCURRENT_BLOB_READS: usize = 32;
@@ -52,6 +53,8 @@ pub struct Replica {
     pub(crate) read_time: Duration,
     /// The number of skipped records that depend on lost ones.
     pub(crate) dropped_changes: BTreeMap<DatabaseName, u64>,
+    /// Unless `None`, it gets the last replayed records.
+    pub(crate) recent_entries: Option<RecentEntries>,
     /// That of the last read, whose class its blobs get too.
     store: Store,
     /// Keeps what has been read for the next step, and for other shards.
@@ -75,6 +78,7 @@ impl Replica {
             contents,
             read_time: Duration::ZERO,
             dropped_changes: BTreeMap::new(),
+            recent_entries: None,
             store,
             reader: None,
         }
@@ -184,6 +188,10 @@ impl Replica {
                 _ => blobs.next().await.expect("each blob entry has a read")?,
             };
             let record = Record::decode(&bytes)?;
+            if let Some(entries) = &mut self.recent_entries {
+                let entry = LogEntry { payload: Payload::Inline(bytes.clone()), ..entry };
+                entries.add_entry(record.unix_time_ms, entry);
+            }
             if !is_inline {
                 self.contents
                     .load_databases(&self.packs, Some([record.name.clone()].into()))

@@ -95,6 +95,8 @@ pub struct Shard {
     manifest: Mutex<Arc<Manifest>>,
     /// Signalled when unlogged commits have entered the log or have been dropped.
     pub(crate) unlogged_signal: Notify,
+    /// Starts a round of the archive before its period has passed.
+    pub(crate) archive_signal: Notify,
     /// Cancelled when the shard stops serving.
     pub(crate) stopped: CancellationToken,
     pub(crate) compaction: Compaction,
@@ -145,6 +147,7 @@ impl Shard {
             manifest: stored.manifest.clone().into(),
             stored: stored.into(),
             unlogged_signal: Notify::new(),
+            archive_signal: Notify::new(),
             stopped: CancellationToken::new(),
             compaction: Compaction::default(),
             history: Mutex::default(),
@@ -264,6 +267,10 @@ impl Shard {
             return Err(ShardError::AlreadyExists);
         } else if state.contents.get_absence_error(name) == ShardError::Stopped {
             return Err(ShardError::Stopped);
+        }
+        // A recovery with later changes of a fork's source should have the fork. The round waits for this lock.
+        if !layers.is_empty() {
+            self.archive_signal.notify_one();
         }
         let change = Change::Create { settings, page_size, page_count, layers };
         let id = DatabaseId(high << 64 | low);

@@ -186,6 +186,8 @@ impl Shard {
         let (context, checkpoint) = (&self.context, stored.manifest.checkpoint);
         let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint, is_forced));
         let Some(mut cut) = cut.await else { return self.publish_results(stored).await };
+        // The next owner replays none of these records, and could get them only from the main bucket's history.
+        self.archive_signal.notify_one();
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await;
         let last_commit_ms =

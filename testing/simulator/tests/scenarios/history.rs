@@ -135,7 +135,7 @@ fn replaced_owner_reports_no_progress() {
 
 #[test]
 fn archive_gets_commits_after_the_loss_of_the_main_bucket() {
-    assert_seeds_pass(Scenario::ArchiveWithoutMainBucket, 8);
+    assert_seeds_pass(Scenario::ArchiveWithoutMainBucket, 24);
 }
 
 #[test]

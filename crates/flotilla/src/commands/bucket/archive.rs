@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Result, anyhow};
 use async_trait::async_trait;
 use bytes::Bytes;
-use flotilla_format::archive::{ShardProblems, TIMELINE_KEY};
+use flotilla_format::archive::{PROGRESS_PREFIX, ShardProblems, TIMELINE_KEY};
 use flotilla_format::keys::{CLUSTER_KEY, MANIFEST_PREFIX, PACK_PREFIX};
 use flotilla_format::{ShardId, StoredFormat};
 use flotilla_node::Timestamp;
@@ -58,7 +58,7 @@ pub(super) async fn open_recovery(
     let archive = Store::new(runtime.clone(), backends);
     // A single request, so that a wrong endpoint or wrong credentials are reported at once.
     match archive.try_get(TIMELINE_KEY).await {
-        Err(StoreError::NotFound) if archive.get(CLUSTER_KEY, None).await.is_none() => {
+        Err(StoreError::NotFound) if archive.list(PROGRESS_PREFIX).await.is_empty() => {
             return Ok(None);
         }
         Ok(_) | Err(StoreError::NotFound) => {}

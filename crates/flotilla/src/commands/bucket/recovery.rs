@@ -66,6 +66,8 @@ struct Summary {
     /// Those with `incomplete_databases`, and those in which any database may be incomplete.
     shards_with_gaps: Vec<ShardId>,
     incomplete_databases: Vec<DatabaseName>,
+    /// Those that were created after `complete_until`, and whose pages the archive lacks.
+    pending_databases: Vec<DatabaseName>,
     problems: Vec<String>,
 }
 
@@ -115,12 +117,17 @@ async fn run_recovery(runtime: &Runtime, arguments: &RecoveryArguments) -> Resul
     let task = runtime.run_on(Pool::Background, async move {
         recovery.recover_cluster(&target, record_progress).await
     });
-    let RecoveryReport { complete_time_ms, deletion_time_ms, mut problems, shard_problems } =
-        tokio::select! {
-            result = task => result.map_err(describe_error),
-            result = print_progress(&progress, shard_count) => result,
-        }
-        .with_context(context)?;
+    let RecoveryReport {
+        complete_time_ms,
+        deletion_time_ms,
+        mut problems,
+        shard_problems,
+        pending_databases,
+    } = tokio::select! {
+        result = task => result.map_err(describe_error),
+        result = print_progress(&progress, shard_count) => result,
+    }
+    .with_context(context)?;
     let (mut shards_with_gaps, mut incomplete_databases) = (Vec::new(), Vec::new());
     for (shard, shard_problems) in shard_problems {
         problems.extend(describe_problems(shard, &shard_problems));
@@ -135,6 +142,7 @@ async fn run_recovery(runtime: &Runtime, arguments: &RecoveryArguments) -> Resul
         timestamp,
         shards_with_gaps,
         incomplete_databases,
+        pending_databases: pending_databases.into_iter().collect(),
         problems,
     })
 }
@@ -172,6 +180,9 @@ fn format_summary(summary: &Summary) -> String {
     });
     if let (Some(end), None) = (summary.complete_until, summary.timestamp) {
         lines.push(format!("Some later commits are restored too. `--timestamp {end}` omits them."));
+        lines.extend(summary.pending_databases.iter().map(|name| {
+            format!("Database {name} was created later, and is not restored. If it is a fork, its source may have later changes.")
+        }));
         if let Some(time) = summary.deletions_until.filter(|time| *time < end) {
             lines.push(format!("The archive lacks packs from after {time}, so repeat the deletions after that time too."));
         }

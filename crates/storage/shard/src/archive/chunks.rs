@@ -1,5 +1,6 @@
 //! Writes a shard's records to the archive.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use flotilla_format::{
 use flotilla_log::{get_max_record_bytes, read_record_bytes};
 use flotilla_pages::PageError;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
+use futures::future::select;
 
 use super::continuation::{Continuation, Divergence};
 use super::packs::list_named_packs;
@@ -53,7 +55,12 @@ struct ChunkWriter<'a> {
 }
 
 impl Archiver {
-    pub(super) async fn write_chunks(&self, shard: &Shard, archive: &ShardArchive) -> Divergence {
+    /// Returns once the shard has stopped, and its buffered records are archived.
+    pub(super) async fn write_chunks(
+        &self,
+        shard: &Shard,
+        archive: &ShardArchive,
+    ) -> Result<(), Divergence> {
         let (sequence, repeated_record, refill_count) = Default::default();
         let losses = Vec::from_iter(shard.claimed.loss.clone());
         let mut writer = ChunkWriter {
@@ -69,17 +76,24 @@ impl Archiver {
         // The shards of one takeover spread over the period.
         let mut timer = runtime.sleep(self.period * (shard.id.0 % 64) / 64);
         loop {
-            timer.await;
+            shard
+                .stopped
+                .run_until_cancelled(select(timer, pin!(shard.archive_signal.notified())))
+                .await;
             timer = runtime.sleep(self.period);
             match writer.write_round().await {
                 Ok(()) => {}
-                Err(ChunkError::Divergence) => return Divergence,
-                Err(ChunkError::Read(HistoryError::Shard(_))) => {}
+                Err(ChunkError::Divergence) => return Err(Divergence),
+                Err(ChunkError::Read(HistoryError::Shard(_))) => break,
                 Err(ChunkError::Read(error)) => {
                     tracing::warn!(shard = %shard.id, %error, "cannot archive a record");
                 }
             }
         }
+        // The next owner archives whatever this leaves, but may need the main bucket for that.
+        shard.wait_until_durable().await;
+        writer.write_buffered_records().await.ok();
+        Ok(())
     }
 }
 
@@ -122,7 +136,10 @@ impl ChunkWriter<'_> {
     /// Returns whether the buffer had the next record. It needs no main bucket.
     async fn write_buffered_records(&mut self) -> Result<bool, ChunkError> {
         let _permit = self.archiver.chunk_permits.acquire().await;
-        let entries = self.archiver.context.log.take_buffered_entries(self.shard.id, self.sequence);
+        // Later entries are those of a later claim by this node.
+        let (log, max_sequence) =
+            (&self.archiver.context.log, self.shard.state.lock().contents.sequence);
+        let entries = log.take_buffered_entries(self.shard.id, self.sequence, max_sequence);
         let Some(last_sequence) = entries.last().map(|entry| entry.sequence) else {
             return Ok(false);
         };
@@ -139,6 +156,9 @@ impl ChunkWriter<'_> {
         let buffered_start = context.log.find_buffered_start(shard.id);
         let last_sequence =
             buffered_start.map_or(last_sequence, |start| last_sequence.min(start - 1));
+        if last_sequence <= self.sequence {
+            return Ok(());
+        }
         let manifest = shard.get_manifest();
         if self.sequence >= manifest.checkpoint {
             let result = self.write_logged_records(&manifest, last_sequence).await;

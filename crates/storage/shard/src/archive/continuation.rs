@@ -99,10 +99,12 @@ impl Archiver {
             state.record_gap();
             return Ok(Continuation { sequence: checkpoint, repeated_record: None });
         }
-        // The record of the checkpoint would need a read of the history for each idle shard.
-        continuation
-            .repeated_record
-            .take_if(|_| !is_first_check || continuation.sequence == checkpoint);
+        // It must cost no read of a log for an idle shard, but a repair needs a chunk even without a new record.
+        let is_idle =
+            continuation.sequence == shard.claimed.last_sequence && shard.claimed.loss.is_none();
+        if !is_first_check || is_idle || continuation.sequence == checkpoint {
+            continuation.repeated_record = None;
+        }
         if let Some((sequence, _)) = continuation.repeated_record {
             continuation.sequence = sequence - 1;
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_format::{DatabaseName, DatabaseSettings, DeletionEvent};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_store::ObjectError;
 use futures::StreamExt;
 
 use super::replay::Replay;
@@ -41,6 +42,8 @@ impl Replay {
         while let Some(base) = reads.next().await {
             match base {
                 Ok(base) => events.extend(base.deletions),
+                // It has expired since the listing, because the complete time is older than the retention.
+                Err(ObjectError::Missing(_)) => {}
                 Err(error) => drop(self.problems.causes.insert(error.to_string())),
             }
         }

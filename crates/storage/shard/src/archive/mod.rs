@@ -9,6 +9,7 @@ mod expiry;
 mod folding;
 mod packs;
 mod progress;
+mod recent_entries;
 mod recovery;
 mod replay;
 mod source;
@@ -24,7 +25,7 @@ use flotilla_format::keys::{CLUSTER_KEY, format_pack_prefix, parse_pack_key};
 use flotilla_format::{ClusterRecord, Epoch, PackId, Sequence, ShardId, StoredFormat};
 use flotilla_runtime::Pool;
 use flotilla_store::{ObjectError, PutCondition, Store};
-use futures::future::{join3, select};
+use futures::future::{Either, join3, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
@@ -32,6 +33,7 @@ pub(crate) use self::continuation::ClaimedState;
 pub use self::folding::RecoveredShard;
 use self::packs::ArchivedPacks;
 use self::progress::{ArchivingState, Refills, SharedReports};
+pub(crate) use self::recent_entries::RecentEntries;
 pub use self::recovery::{Recovery, RecoveryError, RecoveryReport};
 use crate::{OwnedShards, Shard, ShardContext};
 
@@ -183,7 +185,7 @@ impl Archiver {
         let archive = Arc::new(ShardArchive::default());
         let (archiver, task_archive) = (self.clone(), archive.clone());
         self.store.get_runtime().spawn(Pool::Background, async move {
-            shard.stopped.run_until_cancelled(archiver.archive_shard(&shard, &task_archive)).await;
+            archiver.archive_shard(&shard, &task_archive).await;
         });
         archive
     }
@@ -194,8 +196,23 @@ impl Archiver {
             self.write_bases(shard, archive),
             self.delete_expired_objects(shard.id),
         );
-        select(Box::pin(self.write_chunks(shard, archive)), Box::pin(other_tasks)).await;
-        self.record_divergence(shard).await;
+        // The last chunk gets one period.
+        let other_tasks = async {
+            shard.stopped.run_until_cancelled(other_tasks).await;
+            self.context.runtime.sleep(self.period).await;
+        };
+        let result = match select(
+            Box::pin(self.write_chunks(shard, archive)),
+            Box::pin(other_tasks),
+        )
+        .await
+        {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => Ok(()),
+        };
+        if result.is_err() {
+            shard.stopped.run_until_cancelled(self.record_divergence(shard)).await;
+        }
     }
 
     async fn copy_cluster_object(&self) {

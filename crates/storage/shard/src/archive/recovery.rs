@@ -11,7 +11,7 @@ use flotilla_format::archive::{
 use flotilla_format::keys::{
     CLUSTER_KEY, MANIFEST_PREFIX, NODE_PREFIX, format_manifest_key, format_pack_key,
 };
-use flotilla_format::{BackupPolicy, ClusterRecord, PackId, ShardId, StoredFormat};
+use flotilla_format::{BackupPolicy, ClusterRecord, DatabaseName, PackId, ShardId, StoredFormat};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageStore};
 use flotilla_runtime::Pool;
 use flotilla_store::{ObjectError, PutCondition, Store, TrafficClass, decode_object};
@@ -59,6 +59,8 @@ pub struct RecoveryReport {
     /// See `Recovery::problems`.
     pub problems: Vec<String>,
     pub shard_problems: BTreeMap<ShardId, ShardProblems>,
+    /// See `ShardProblems::pending_databases`.
+    pub pending_databases: BTreeSet<DatabaseName>,
 }
 
 /// An archive that is open for reading. Use it on `Pool::Background`.
@@ -153,7 +155,7 @@ impl Recovery {
             complete_time_ms,
             deletion_time_ms: complete_time_ms.min(self.pack_time_ms.or(complete_time_ms)),
             problems: self.problems.clone(),
-            shard_problems: BTreeMap::new(),
+            ..RecoveryReport::default()
         };
         let manifests = target.list(MANIFEST_PREFIX).await;
         let has_manifest = |shard: &ShardId| {
@@ -186,6 +188,7 @@ impl Recovery {
                 errors.push(error);
                 problems
             });
+            report.pending_databases.extend(problems.pending_databases.iter().cloned());
             report
                 .shard_problems
                 .extend((!problems.causes.is_empty()).then_some((shard, problems)));
@@ -252,7 +255,7 @@ impl Recovery {
         if !damage.is_empty() {
             self.check_horizon().await?;
         }
-        if has_earlier_problems || !problems.causes.is_empty() {
+        if has_earlier_problems || problems != ShardProblems::default() {
             target
                 .put_if(&ShardProblems::format_key(shard), problems.encode(), PutCondition::None)
                 .await;

@@ -264,6 +264,7 @@ impl Replay {
             {
                 self.frozen_names.remove(&name);
                 self.problems.incomplete_databases.remove(&name);
+                self.problems.pending_databases.remove(&name);
                 if conflict.is_some() {
                     return;
                 }
@@ -284,6 +285,8 @@ impl Replay {
                     .causes
                     .insert(format!("record {:#x} for database {name}: {cause}", sequence.0));
                 self.problems.incomplete_databases.insert(name.clone());
+            } else if is_creation {
+                self.problems.pending_databases.insert(name.clone());
             }
             self.frozen_names.insert(name, FreezeCause::MissingCommit);
         }

@@ -1,17 +1,21 @@
 //! Recoveries of a whole cluster from its archive.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::get_database_name;
-use flotilla_format::{DatabaseSettings, ShardId};
+use flotilla_format::archive::{ArchiveProgress, PROGRESS_PREFIX};
+use flotilla_format::{DatabaseSettings, ShardId, StoredFormat};
 use flotilla_node::{Operation, Timestamp};
 use flotilla_shard::archive::{Recovery, RecoveryError, RecoveryReport};
 use flotilla_shard::inspect::BucketReader;
 use flotilla_store::Store;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, select};
 
 use super::client::retry_transient;
 use super::timeline::Timeline;
@@ -31,6 +35,7 @@ use crate::statistics::count_event;
 const MAX_LOSS: Duration = Duration::from_secs(10);
 const LIVE_DRILL_COUNT: usize = 3;
 const TIMED_DRILL_COUNT: usize = 4;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 /// Later than any write of a killed process lands.
 const SETTLING_TIME: Duration = Duration::from_secs(40);
@@ -135,18 +140,56 @@ pub(super) async fn destroy_main_bucket(cluster: &Cluster) {
     (log_buckets.has_archive, log_buckets.configured_numbers) = (false, None);
 }
 
-/// The random faults hit the archive too, but none lasts long enough for a gap. Drills at random times then equal the
-/// record of that moment. At the end, the main bucket is lost after the archive has caught up, and the recovered cluster must have every commit.
+/// The random faults hit the archive too. Drills at random times then equal the record of that moment, but inside an
+/// outage that has outlasted the history. At the end, the main bucket is lost after the archive has caught up, and the recovered cluster must have every commit.
 pub async fn run_archive_under_faults() -> Result<(), Failure> {
     let has_zones = random::generate_bool(0.3);
     let cluster =
         start_random_cluster(ClusterConfig { has_archive: true, ..draw_history_config(has_zones) })
             .await?;
-    recover_after_faults(&cluster, has_zones).await.map_err(Failure::from_loss)?;
+    let outages = RefCell::default();
+    let recovery = pin!(recover_after_faults(&cluster, has_zones, &outages));
+    let result = select(recovery, pin!(record_outages(&cluster, &outages))).await.factor_first().0;
+    result.map_err(Failure::from_loss)?;
     cluster.verify().await
 }
 
-async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<(), String> {
+/// Adds the Unix times during which the archive's progress has stood still for longer than the history's retention, up
+/// to the moment at which it has caught up. It sends no request, and never returns.
+async fn record_outages(
+    cluster: &Cluster,
+    outages: &RefCell<Vec<RangeInclusive<u64>>>,
+) -> Result<(), String> {
+    let (start_ms, mut stalled_until_ms) = (get_timestamp().0, None);
+    let retention_ms = cluster.config.node.history_retention.as_millis() as u64;
+    loop {
+        let mut progress = ArchiveProgress::default();
+        for entry in
+            cluster.store.list_objects(&format_bucket_key(Some(ARCHIVE_BUCKET), PROGRESS_PREFIX))
+        {
+            let bytes = cluster.store.get_object(&entry.key).expect("it is listed").bytes;
+            progress.merge(ArchiveProgress::decode(&bytes).expect("it is intact"));
+        }
+        let get_time_ms =
+            |shard| progress.0.get(&ShardId(shard)).map_or(0, |end| end.complete.time_ms);
+        let complete_ms = (0..cluster.config.shard_count).map(get_time_ms).min().unwrap_or(0);
+        let now_ms = get_timestamp().0;
+        if now_ms > complete_ms.max(start_ms) + retention_ms {
+            stalled_until_ms = Some(now_ms);
+        }
+        if stalled_until_ms.is_some() {
+            outages.borrow_mut().push(complete_ms..=now_ms + SAMPLE_INTERVAL.as_millis() as u64);
+        }
+        stalled_until_ms.take_if(|time_ms| *time_ms <= complete_ms);
+        sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+async fn recover_after_faults(
+    cluster: &Rc<Cluster>,
+    has_zones: bool,
+    outages: &RefCell<Vec<RangeInclusive<u64>>>,
+) -> Result<(), String> {
     let drills = (0..LIVE_DRILL_COUNT).map(async |index| {
         sleep(random::generate_duration(Duration::from_secs(1)..Duration::from_secs(8))).await;
         run_live_drill(cluster, ARCHIVE_BUCKET + 1 + TIMED_DRILL_COUNT + index).await
@@ -171,15 +214,16 @@ async fn recover_after_faults(cluster: &Rc<Cluster>, has_zones: bool) -> Result<
         let time = timelines[0].draw_time();
         let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1 + index), Some(time)).await;
         let is_expired = timelines[0].is_expired(time, get_true_unix_time());
+        let is_in_outage = outages.borrow().iter().any(|outage| outage.contains(&time.0));
         let (report, databases) = match result {
-            Err(RecoveryError::TooEarly { .. } | RecoveryError::Expired) if is_expired => continue,
+            Err(RecoveryError::Expired) if is_expired => continue,
+            Err(RecoveryError::TooEarly { .. }) if is_in_outage => continue,
+            Ok((report, _)) if is_in_outage && !report.shard_problems.is_empty() => {
+                count_event("archive.gap");
+                continue;
+            }
             result => result.map_err(|error| format!("the recovery at {time} failed: {error}"))?,
         };
-        // A history this short can expire before its records are archived.
-        let is_short = cluster.config.node.history_retention < MINUTE / 2;
-        if (is_expired || is_short) && !report.shard_problems.is_empty() {
-            continue;
-        }
         require_no_problems(&report)?;
         count_event("archive.exact");
         let database = databases.get(&timelines[0].client.name);
@@ -209,7 +253,7 @@ pub(super) fn require_no_problems(report: &RecoveryReport) -> Result<(), String>
         .ok_or_else(|| format!("the recovery has a gap or damage: {report:?}"))
 }
 
-/// Returns `None` if the archive is not complete for any time yet.
+/// Returns `None` if the archive is not complete for any time yet, or if the drill has outlasted the retention and says so.
 async fn run_live_drill(
     cluster: &Rc<Cluster>,
     bucket: usize,
@@ -218,8 +262,15 @@ async fn run_live_drill(
         count_event("archive.early_drill");
         return Ok(None);
     }
-    let result = recover_cluster(cluster, Some(bucket), None).await;
-    result.map(Some).map_err(|error| format!("a drill failed: {error}"))
+    match measure_duration(recover_cluster(cluster, Some(bucket), None)).await {
+        (Err(RecoveryError::Expired), duration)
+            if duration > cluster.config.node.history_retention =>
+        {
+            count_event("archive.expired_drill");
+            Ok(None)
+        }
+        (result, _) => result.map(Some).map_err(|error| format!("a drill failed: {error}")),
+    }
 }
 
 /// Requires that a recovery of the latest state, during the faults, has every change before its complete time.

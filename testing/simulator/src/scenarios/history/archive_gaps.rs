@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use flotilla_node::{Operation, Timestamp};
+use futures::future::try_join_all;
 
 use super::archive::{
     check_recovery, destroy_main_bucket, read_complete_time, recover_cluster, require_no_problems,
@@ -15,7 +16,7 @@ use super::archive_rules::{
 use super::timeline::Timeline;
 use super::{MINUTE, create_timelines, get_timestamp, update_rows};
 use crate::cluster::{Cluster, TOOL_MACHINE};
-use crate::environment::{ARCHIVE_BUCKET, Effect, Phase};
+use crate::environment::{ARCHIVE_BUCKET, Effect, Interception, Phase};
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
 
@@ -32,8 +33,8 @@ pub(super) async fn replace_pages(timeline: &Timeline<'_>) -> Result<(), String>
     timeline.write_rows("REPLACE INTO items VALUES (0, randomblob(10))").await
 }
 
-/// A chunk names a pack that its owner does not copy. Many snapshots pass it and the later records, which overflow the
-/// buffer, before another node gets the shard.
+/// Chunks name packs that their owner does not copy, and it writes no chunk of the later records. Many snapshots pass
+/// both before another node gets the shard.
 pub async fn run_new_owner_after_snapshots() -> Result<(), Failure> {
     let mut config = configure_cluster(2, 1);
     (config.node.snapshot_period, config.node.max_backlog_bytes) = (SECOND / 2, 1 << 20);
@@ -41,7 +42,11 @@ pub async fn run_new_owner_after_snapshots() -> Result<(), Failure> {
     let timelines = create_timelines(cluster, 1).await?;
     wait_until_archived(cluster).await?;
     let (packs, mut times) = (hold_uploads(cluster, "layers/"), Vec::new());
-    for _ in 0..6 {
+    let mut chunks = None;
+    for round in 0..6 {
+        if round == 3 {
+            chunks = Some(hold_uploads(cluster, "records/"));
+        }
         replace_pages(&timelines[0]).await?;
         times.push(get_timestamp());
         for _ in 0..random::generate_integer(0..8) {
@@ -56,7 +61,7 @@ pub async fn run_new_owner_after_snapshots() -> Result<(), Failure> {
     } else {
         owner.shut_down().await
     }
-    packs.discard_messages();
+    chunks.into_iter().chain([packs]).for_each(Interception::discard_messages);
     wait_until_archived(cluster).await?;
     for (index, time) in times.into_iter().enumerate() {
         require_exact_recovery(cluster, ARCHIVE_BUCKET + 1 + index, &timelines[0], time).await?;
@@ -109,20 +114,36 @@ pub async fn run_report_of_replaced_owner() -> Result<(), Failure> {
         .map_err(|failure| Failure::from_loss(failure.description))
 }
 
-/// With log buckets, commits go on after the loss of the main bucket. One database may have had a restore just before.
+/// With one or three log buckets, commits go on after the loss of the main bucket. It may follow a large commit, a
+/// restore, a move or a takeover at once.
 pub async fn run_archive_without_main_bucket() -> Result<(), Failure> {
-    let mut config = configure_cluster(3, 2).with_zones();
+    let mut config = configure_cluster(3, 2);
+    config.log_bucket_numbers = Some((0..random::choose_item(&[1, 3])).collect());
     config.node.snapshot_period = Duration::from_secs(random::choose_item(&[2, 40]));
     let cluster = &start_cluster(config).await?;
     let timelines = create_timelines(cluster, 4).await?;
     update_rows(&timelines, random::generate_duration(MINUTE..2 * MINUTE), SECOND).await?;
-    let has_restore = random::generate_bool(0.5);
-    if has_restore {
-        replace_pages(&timelines[0]).await?;
+    let write_rows = async |size: usize| {
+        let script = format!("REPLACE INTO items VALUES (5, randomblob({size}))");
+        try_join_all(timelines.iter().map(|timeline| timeline.write_rows(&script))).await
+    };
+    let event = random::choose_item(&["large commit", "restore", "move", "takeover"]);
+    let (owner, has_restore) = (cluster.find_owner(0)?.machine, event == "restore");
+    write_rows(if event == "large commit" { 100_000 } else { 10 }).await?;
+    match event {
+        "restore" => replace_pages(&timelines[0]).await?,
+        "move" => owner.shut_down().await,
+        "takeover" => owner.kill(),
+        _ => {}
     }
+    // It also loads all pages into the caches of the new owners.
+    write_rows(10).await?;
     let loss =
         cluster.intercept_store(Phase::Request, Effect::Hold, |request| request.bucket.is_none());
-    update_rows(&timelines, MINUTE, SECOND).await?;
+    for _ in 0..60 {
+        write_rows(10).await?;
+        sleep(SECOND).await;
+    }
     let start_time = Timestamp(get_timestamp().0 - MAX_LOSS_MS);
     cluster.machines.iter().for_each(|machine| machine.kill());
     loss.discard_messages();
@@ -134,7 +155,12 @@ pub async fn run_archive_without_main_bucket() -> Result<(), Failure> {
         report.complete_time_ms >= Some(start_time.0)
             && report.shard_problems.values().all(|problems| !problems.has_gap)
             && names.iter().all(|name| has_restore && name.as_str() == timelines[0].client.name),
-        || format!("the report is {report:?}, expected a time from {} on", start_time.0),
+        || {
+            format!(
+                "after a {event}, the report is {report:?}, expected a time from {} on",
+                start_time.0
+            )
+        },
     )?;
     for timeline in &timelines[names.len()..] {
         let file = databases.get(&timeline.client.name).map(|(_, file)| file);

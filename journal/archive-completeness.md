@@ -1,0 +1,53 @@
+# An archive that proves its completeness
+
+## Problem
+
+Recoveries exited with 0 and lacked commits, or had corrupt databases. The archive inferred its end from listings, its continuity from manifest versions, and its states from wall clocks. `bugs/` has each case, and [archive.md](archive.md) the first design.
+
+## What a report says
+
+| Option | Verdict |
+|---|---|
+| One time that waits for packs and bases | The first design. After the loss of the main bucket it stands still, although chunks go on |
+| One time that waits for nothing | Every drill and every `verify` during an import would exit with 4. Not built |
+| **Two ends, each a record and a time: with and without the packs that records name** | Chosen. `list`, `verify` and the lag use the first. `restore` uses the second once that is 10 s ahead, and names the databases that lack a pack |
+
+Neither waits for a later base. Both wait for one after a gap, since no recovery could reach their record before.
+
+## Where a repair is recorded
+
+| Option | Verdict |
+|---|---|
+| In the new owner's first base | Chunks would have to wait for its packs, and a snapshot can remove the lost records from the manifest first |
+| In an object of its own | Its deletion would corrupt a recovery unnoticed |
+| **In every chunk of an owner that knows it** | Chosen. A missing chunk is noticed. The owner repeats the last record, so that there is a chunk even without a new one |
+
+## Catching up
+
+The history has all records, so a gap is a choice. A background task could fill any gap, but its position would have to survive owners, and a ten-minute outage takes 500,000 reads on a full node.
+So chunks stay in order, and an owner fills up to 160 s. A limit in steps failed with short snapshot periods, and one by age would fail after a stop of the cluster. So each step counts its duration, between 0.1 s and a snapshot period.
+
+## Wrong guesses
+
+- A base that is written after a time has the records up to that time. It need not: a new owner's first base has an old checkpoint. 8 of 150 seeds failed, and the replay now ends at the base's end of the chunks.
+- Taking entries from the log would make chunks independent of the main bucket. A blob, a move and a takeover each still read it. 6 of 200 seeds failed even with the claim's records buffered, since one was a blob.
+- A base that is listed and then missing is damaged. It has expired, if the complete time is older than the retention. That was 1 of 1,500 seeds.
+
+With a retention of 2 or 8 s and no grace period, records expire before a stalled archive has them. `archive-under-faults` accepts a gap only there: 45 of about 4,500 recoveries to a time, in 1,500 seeds.
+
+## A fork and its source: still open
+
+A recovery of the latest state can have a `DELETE` in a database, and lack the fork of it that was acknowledged before. Both are after the complete time, and `--timestamp` with that time is consistent. Shards are archived independently, so a fix must give something up.
+
+| Option | Verdict |
+|---|---|
+| Recover to the complete time by default | Every database would lose 2-3 s more in every disaster, and a wrong clock would decide what is lost |
+| The same only if a creation lacks its packs | An import in progress looks the same, and is more common. It misses a fork whose chunk is missing |
+| Acknowledge a fork once it is archived | It needs a timeout for outages, after which the problem is back |
+| Rebuild the fork's layers from its source, and check them by their hashes | It loses nothing, but the creation must name its source, and it misses a fork whose chunk is missing too |
+| Log the fork in its source's shard too, and end the source there while the fork's shard is behind | The only complete one. Bases must keep that mark, so it changes the manifest. The next to try |
+| **Archive a creation at once, and name a database whose creation lacks its packs** | Built. A small fork now follows within a few requests instead of 4 s. It narrows the problem, and `recovery_without_a_fork_has_the_rows_of_its_parent` still fails |
+
+## Compatibility
+
+0.5.0 wrote an archive under kills and drains. Eleven recoveries with each release gave equal files for all 16 databases. After an upgrade on the same archive, 21 further recoveries were exact and had no gap.
