@@ -148,14 +148,14 @@ impl HealthMonitor {
         self.checks.lock().values().any(is_match)
     }
 
-    /// A whole zone can lose its log quorum, and its peers would then take most rounds of each comparison.
+    /// A whole zone can lose its log quorum, and its nodes would then take most rounds of each comparison.
     fn find_accepting_peer(&self, index: usize) -> Option<Arc<Member>> {
         let mut peers = self.directory.get_peers();
         peers.retain(|peer| peer.is_accepting());
-        let has_quorum = |peer: &Arc<Member>| !peer.state.lock().lacks_log_quorum;
-        if peers.iter().any(has_quorum) {
-            peers.retain(has_quorum);
-        }
+        let own_zone = self.directory.own.get_zone();
+        let rank = |peer: &Arc<Member>| (peer.lacks_log_quorum(), peer.get_zone() == own_zone);
+        let best_rank = peers.iter().map(rank).min();
+        peers.retain(|peer| Some(rank(peer)) <= best_rank);
         peers.into_iter().cycle().nth(index)
     }
 
@@ -193,6 +193,13 @@ impl HealthMonitor {
     pub fn start_due_checks(self: &Arc<Self>) {
         for step in list_steps() {
             self.get_progress(step, 0).overdue_size.inspect(|size| self.start_check(step, *size));
+        }
+        // An idle node may share that fault.
+        let has_fault = |peer: &Arc<Member>| peer.is_accepting() && peer.lacks_log_quorum();
+        if self.directory.get_view().get_members().any(has_fault)
+            && !self.directory.own.lacks_log_quorum()
+        {
+            self.start_quorum_check();
         }
         // Without a peer that takes shards, even an impaired node serves what it can.
         if self.has_check(|check| check.tally.is_conclusive())

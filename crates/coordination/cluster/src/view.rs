@@ -115,7 +115,7 @@ impl Member {
         self.profile.get()
     }
 
-    fn get_zone(&self) -> Option<&str> {
+    pub(crate) fn get_zone(&self) -> Option<&str> {
         self.get_profile()?.zone.as_deref()
     }
 
@@ -143,6 +143,10 @@ impl Member {
 
     pub fn is_suspected(&self) -> bool {
         self.is_suspected.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn lacks_log_quorum(&self) -> bool {
+        self.state.lock().lacks_log_quorum
     }
 
     pub fn is_slow(&self) -> bool {
@@ -314,6 +318,11 @@ impl View {
     ) -> BTreeMap<ShardId, IncarnationId> {
         let mut members = self.list_usages();
         members.retain(|usage| usage.member != owner && !self.failed.contains(&usage.member));
+        // The one exception: such a member is about to be replaced too, and a disagreement only delays the claim.
+        let has_quorum = |usage: &Usage| !self.members[&usage.member].lacks_log_quorum();
+        if members.iter().any(has_quorum) {
+            members.retain(has_quorum);
+        }
         let is_in_other_zone = |usage: &Usage| {
             owner_zone.is_none() || self.members[&usage.member].get_zone() != owner_zone
         };

@@ -67,7 +67,7 @@ impl Watcher {
                 || detector.is_checking
             {
                 late_count += usize::from(!detector.silent_time.is_zero());
-                stalled_count += usize::from(member.state.lock().lacks_log_quorum);
+                stalled_count += usize::from(member.lacks_log_quorum());
                 round_trips.extend(detector.round_trips.front().copied());
                 detector.silent_time += PING_INTERVAL;
                 self.runtime.spawn(Pool::Log, self.clone().ping(member.clone()));
