@@ -135,3 +135,61 @@ async fn verify_finds_damage_of_objects_that_only_the_history_needs() {
     let output = harness.run_command(command).await.expect_failure(4, "is damaged");
     assert!(output.contains("lacks record"), "{output}");
 }
+
+/// Runs `sql` in the victim, and returns the new objects in `directory`.
+async fn list_written_keys(fixture: &Fixture, directory: &str, sql: &str) -> Vec<String> {
+    let previous_keys = fixture.list_keys(directory).await;
+    let client = fixture.harness.cluster.get_client(0);
+    client.execute_sql(&fixture.names[VICTIM], &[sql]).await.unwrap();
+    let mut keys = fixture.list_keys(directory).await;
+    keys.retain(|key| !previous_keys.contains(key));
+    assert!(!keys.is_empty());
+    keys
+}
+
+async fn expect_all_problems(fixture: &Fixture, options: &str, keys: &[String]) {
+    let outcome = fixture.harness.run_command(&format!("verify --store STORE{options}")).await;
+    let output = outcome.expect_failure(4, "is damaged");
+    assert!(keys.iter().all(|key| output.contains(key)), "{keys:?}: {output}");
+}
+
+const LARGE_INSERT: &str = "INSERT INTO t SELECT randomblob(1000) FROM generate_series(1, 20000)";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_names_all_damaged_objects_of_a_database_and_of_a_shard() {
+    let fixture = Fixture::start("1h").await;
+    let packs = list_written_keys(&fixture, "layers", LARGE_INSERT).await;
+    let revocation = format!("token revoke {}", fixture.names[VICTIM]);
+    fixture.harness.run_command(&revocation).await.expect_success();
+    let mut blobs = Vec::new();
+    for _ in 0..2 {
+        let sql = "INSERT INTO t VALUES (randomblob(500000))";
+        blobs.extend(list_written_keys(&fixture, "blobs", sql).await);
+    }
+    fixture.kill_node().await;
+    fixture.delete_objects(&packs).await;
+    expect_all_problems(&fixture, "", &packs).await;
+    // The shard's state then cannot be loaded.
+    fixture.delete_objects(&blobs).await;
+    expect_all_problems(&fixture, "", &[packs, blobs].concat()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_finds_missing_packs_that_only_a_record_of_the_history_names() {
+    let check_history = async |has_snapshot: bool| {
+        let fixture = Fixture::start("50ms").await;
+        let (harness, name) = (&fixture.harness, &fixture.names[VICTIM]);
+        let packs = list_written_keys(&fixture, "layers", LARGE_INSERT).await;
+        harness.run_command(&format!("db delete {name} --yes")).await.expect_success();
+        if has_snapshot {
+            let revocation = format!("token revoke {}", fixture.names[NEIGHBOUR]);
+            harness.run_command(&revocation).await.expect_success();
+        }
+        fixture.kill_node().await;
+        harness.run_command("verify --store STORE --history 1h").await.expect_success();
+        fixture.delete_objects(&packs).await;
+        harness.run_command("verify --store STORE").await.expect_success();
+        expect_all_problems(&fixture, " --history 1h", &packs).await;
+    };
+    tokio::join!(check_history(false), check_history(true));
+}

@@ -81,6 +81,17 @@ pub enum Change {
     },
 }
 
+impl Change {
+    pub fn get_layers(&self) -> &[LayerRef] {
+        match self {
+            Self::Create { layers, .. }
+            | Self::Replace { layers, .. }
+            | Self::Undelete { layers, .. } => layers,
+            _ => &[],
+        }
+    }
+}
+
 /// The response to the request that made a change, which a repetition of that request gets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {

@@ -239,6 +239,23 @@ impl BucketReader {
         self.page_store.read_region(version, region).await
     }
 
+    /// Returns those records of `shard` after the checkpoint of `manifest` whose segments or batches are readable.
+    pub async fn list_readable_entries(&self, shard: ShardId, manifest: Manifest) -> Vec<LogEntry> {
+        let owner_records = match manifest.owner {
+            Some(owner) => self.locate_records(owner, shard).await.ok(),
+            None => None,
+        };
+        let (owner_log, tail) = owner_records.unzip();
+        let (mut entries, mut sequence) = (Vec::new(), manifest.checkpoint);
+        for log in manifest.inherited.iter().chain(&owner_log) {
+            let reader = self.readers.open_reader(log.incarnation);
+            entries.extend(reader.read_entries(shard, sequence, log, &manifest.lost).await.0);
+            sequence = sequence.max(log.last_sequence);
+        }
+        entries.extend(tail.into_iter().flatten().filter(|entry| entry.sequence > sequence));
+        entries
+    }
+
     /// Returns whether a shard needs records of the log of `incarnation` that no repair has covered.
     pub async fn is_log_needed(&self, incarnation: IncarnationId) -> bool {
         let needs_log =

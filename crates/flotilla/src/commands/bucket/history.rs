@@ -1,26 +1,24 @@
-//! Checks that a bucket has all that a restore to a recent time needs. It reads each object once.
+//! Checks that a bucket has all that a restore to a recent time needs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{
-    BackupPolicy, CatalogBlockRef, DatabaseEntry, HistoryStep, IncarnationId, LogEntry,
-    LostRecords, Manifest, PackId, Payload, SegmentRef, Sequence, ShardHistory, ShardId,
+    BackupPolicy, HistoryStep, IncarnationId, LogEntry, LostRecords, Manifest, Sequence,
+    ShardHistory, ShardId,
 };
-use flotilla_log::{list_retired_segments, read_log_tail, read_record_bytes};
+use flotilla_log::{list_retired_segments, read_log_tail};
 use flotilla_shard::inspect::create_step_search;
 use flotilla_store::ObjectError;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::node_records::verify_segment;
+use super::objects::{CONCURRENT_READ_COUNT, Damage, ObjectCheck};
 use super::{Bucket, describe_damage};
 
 const CONCURRENT_SHARD_COUNT: usize = 32;
-/// For each shard, and for the one log that is read at a time.
-const CONCURRENT_READ_COUNT: usize = 8;
 
 /// The records after `previous` up to `last`, which a step needs from one log.
 struct RecordRange {
@@ -87,6 +85,12 @@ impl HistoryCheck<'_> {
         }
     }
 
+    fn add_damage(&self, shard: ShardId, time_ms: u64, damage: Damage) {
+        for message in damage.0.into_values() {
+            self.add_content_problem(Some(shard), time_ms, message);
+        }
+    }
+
     /// Returns `None` after damage.
     fn record_damage<T>(
         &self,
@@ -101,22 +105,21 @@ impl HistoryCheck<'_> {
 
     /// The check of the present state reports an unreadable manifest.
     async fn read_history(&self, shard: ShardId) -> Result<ShardHistory> {
-        let store = self.bucket.store.clone();
-        let read =
-            async move { Ok(store.read_value::<Manifest>(&format_manifest_key(shard)).await) };
-        Ok(self
-            .bucket
-            .run_read(read)
-            .await?
-            .map(|manifest| manifest.value.history)
-            .unwrap_or_default())
+        let manifest = ObjectCheck::new(self.bucket).read_manifest(shard).await?;
+        Ok(manifest.map(|manifest| manifest.history).unwrap_or_default())
     }
 
     async fn verify_steps(&self, shard: ShardId) -> Result<()> {
         let history = self.read_history(shard).await?;
         let start_time_ms = history.start_time_ms.max(self.get_start_time_ms());
         let search = create_step_search(&self.bucket.store, shard);
-        let (mut cursor, mut read_extents) = ((search, history.steps, 0), BTreeSet::new());
+        let (mut cursor, objects) = ((search, history.steps, 0), ObjectCheck::new(self.bucket));
+        if self.duration.is_some() {
+            // The present state may need only the last of several large commits.
+            let now_ms = self.bucket.runtime.get_unix_time().as_millis() as u64;
+            let latest_objects = ObjectCheck::new(self.bucket);
+            self.add_damage(shard, now_ms, latest_objects.verify_latest_records(shard).await?);
+        }
         loop {
             let read = async move {
                 let next = cursor.0.read_next(&cursor.1, &mut cursor.2, start_time_ms).await;
@@ -130,7 +133,9 @@ impl HistoryCheck<'_> {
                 Ok(_) if time_ms <= self.get_content_start_ms() => {}
                 Ok(step) => {
                     self.add_ranges(shard, &step, time_ms);
-                    self.verify_base(shard, &step, time_ms, &mut read_extents).await?;
+                    let (databases, catalog) = (step.databases.clone(), step.catalog.clone());
+                    let base = Manifest { databases, catalog, ..Manifest::default() };
+                    self.add_damage(shard, time_ms, objects.verify_snapshot(shard, &base).await?);
                 }
                 // It may have expired since the start of the check.
                 Err(_) if time_ms <= self.read_history(shard).await?.start_time_ms => {}
@@ -146,45 +151,6 @@ impl HistoryCheck<'_> {
             self.ranges.lock().entry(incarnation).or_default().push(range);
             previous = last;
         }
-    }
-
-    /// Skips the layers and catalog blocks of `read_extents`, and adds the others.
-    async fn verify_base(
-        &self,
-        shard: ShardId,
-        step: &HistoryStep,
-        time_ms: u64,
-        read_extents: &mut BTreeSet<(PackId, u32)>,
-    ) -> Result<()> {
-        let (databases, catalog) = (step.databases.clone(), step.catalog.clone());
-        let base = Manifest { databases, catalog, ..Manifest::default() };
-        let mut entries = step.databases.clone();
-        for block in &step.catalog.blocks {
-            if read_extents.insert((block.pack, block.offset)) {
-                let result = self.read_block(shard, block.clone()).await;
-                let idle = self.record_damage(Some(shard), time_ms, result)?.into_iter().flatten();
-                entries.extend(idle.filter(|entry| !base.supersedes_entry(&entry.name)));
-            }
-        }
-        let layers = (entries.iter())
-            .flat_map(|entry| entry.layers.iter().map(|layer| (*layer, entry.page_size)))
-            .filter(|(layer, _)| read_extents.insert((layer.pack, layer.offset)));
-        stream::iter(layers.map(Ok))
-            .try_for_each_concurrent(CONCURRENT_READ_COUNT, async |(layer, page_size)| {
-                let result = self.bucket.verify_layer(shard, layer, page_size).await;
-                self.record_damage(Some(shard), time_ms, result).map(drop)
-            })
-            .await
-    }
-
-    async fn read_block(
-        &self,
-        shard: ShardId,
-        block: CatalogBlockRef,
-    ) -> Result<Vec<DatabaseEntry>> {
-        let extent = block.get_extent();
-        let decode = move |bytes: &[u8]| block.decode_entries(bytes);
-        self.bucket.read_layer_range(shard, extent, 0..extent.length as usize, decode).await
     }
 
     async fn verify_records(
@@ -205,13 +171,22 @@ impl HistoryCheck<'_> {
             self.record_damage(None, last_time_ms, self.bucket.run_read(listing).await)?;
         let Some((segments, tail)) = listing else { return Ok(()) };
         let mut found = RecordRuns::default();
+        let objects = ObjectCheck::new(self.bucket);
+        let indexed_ranges =
+            ranges.iter().map(|range| ((range.shard, range.last), range)).collect();
+        self.verify_entries(&objects, &indexed_ranges, &tail).await?;
         found.add_records(tail.iter().map(|entry| (entry.shard, entry.sequence)));
         let reads = stream::iter(segments).map(async |(time_ms, segment)| {
-            self.record_damage(None, time_ms, self.read_segment(incarnation, segment).await)
+            let store = self.bucket.store.clone();
+            let read = async move { Ok(verify_segment(&store, incarnation, segment?).await?) };
+            let entries = self.record_damage(None, time_ms, self.bucket.run_read(read).await)?;
+            let entries = entries.unwrap_or_default();
+            self.verify_entries(&objects, &indexed_ranges, &entries).await?;
+            anyhow::Ok(Vec::from_iter(entries.iter().map(|entry| (entry.shard, entry.sequence))))
         });
         let mut reads = reads.buffered(CONCURRENT_READ_COUNT);
         while let Some(records) = reads.try_next().await? {
-            found.add_records(records.into_iter().flatten());
+            found.add_records(records.into_iter());
         }
         let mut reported_shards = BTreeSet::new();
         for range in ranges.iter().rev() {
@@ -226,26 +201,24 @@ impl HistoryCheck<'_> {
         Ok(())
     }
 
-    /// Returns the records of `segment`, once it has read their blobs too.
-    async fn read_segment(
+    /// Checks the blobs and layers of those of `entries` that are in `ranges`, which are by their shard and last record.
+    async fn verify_entries(
         &self,
-        incarnation: IncarnationId,
-        segment: Result<SegmentRef, ObjectError>,
-    ) -> Result<Vec<(ShardId, Sequence)>> {
-        let store = self.bucket.store.clone();
-        let read = async move {
-            let mut records = Vec::new();
-            for LogEntry { shard, sequence, payload, .. } in
-                verify_segment(&store, incarnation, segment?).await?
+        objects: &ObjectCheck<'_>,
+        ranges: &BTreeMap<(ShardId, Sequence), &RecordRange>,
+        entries: &[LogEntry],
+    ) -> Result<()> {
+        for entry @ &LogEntry { shard, sequence, .. } in entries {
+            if let Some((_, range)) = ranges.range((shard, sequence)..).next()
+                && range.shard == shard
+                && sequence > range.previous
+                && range.lost.skip_from(sequence) == sequence
             {
-                if let Payload::Blob(_) = payload {
-                    read_record_bytes(&store, &payload).await?;
-                }
-                records.push((shard, sequence));
+                let damage = objects.verify_record(entry, sequence <= range.lost.last_sequence);
+                self.add_damage(shard, range.end_time_ms, damage.await?);
             }
-            Ok(records)
-        };
-        self.bucket.run_read(read).await
+        }
+        Ok(())
     }
 }
 

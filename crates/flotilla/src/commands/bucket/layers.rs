@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use anyhow::Result;
 use flotilla_format::keys::format_pack_key;
-use flotilla_format::{FormatError, LayerIndex, LayerPage, LayerRef, ShardId};
+use flotilla_format::{
+    DEFAULT_PAGE_SIZE, FormatError, LayerIndex, LayerPage, LayerRef, ShardId, is_valid_page_size,
+};
 use flotilla_pages::{PageError, Version};
 use flotilla_store::ObjectError;
 
@@ -50,20 +52,24 @@ impl Bucket {
         self.read_layer_range(shard, layer, range, decode_pages).await
     }
 
-    /// Checks the index of `layer` and each of its pages.
+    /// Checks the index of `layer` and each of its pages. Without `page_size`, its first image decides that.
     pub async fn verify_layer(
         &self,
         shard: ShardId,
         layer: LayerRef,
-        page_size: u32,
+        page_size: Option<u32>,
     ) -> Result<()> {
         let decode_layer = move |bytes: &[u8]| {
             let index = bytes.get(..layer.index_length as usize).unwrap_or_default();
+            let mut page_size = page_size;
             layer.decode_index(index)?.0.iter().try_for_each(|entry| {
                 let encoded = get_page_bytes(bytes, 0, &layer, entry);
                 match entry.is_diff() {
                     true => entry.decode_diff(encoded).map(drop),
-                    false => entry.decode(encoded, page_size).map(drop),
+                    false => {
+                        let size = page_size.get_or_insert_with(|| find_page_size(entry, encoded));
+                        entry.decode(encoded, *size).map(drop)
+                    }
                 }
             })
         };
@@ -94,6 +100,12 @@ impl Bucket {
         })
         .await
     }
+}
+
+/// Returns the page size with which `encoded` has the hash of `entry`, or else the default.
+fn find_page_size(entry: &LayerPage, encoded: &[u8]) -> u32 {
+    let mut sizes = (0..u32::BITS).map(|shift| 1 << shift).filter(|size| is_valid_page_size(*size));
+    sizes.find(|size| entry.decode(encoded, *size).is_ok()).unwrap_or(DEFAULT_PAGE_SIZE)
 }
 
 /// `bytes` start at offset `start` of `layer`. A range outside them yields no bytes, which fail to decode.

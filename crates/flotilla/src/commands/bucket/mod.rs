@@ -9,6 +9,7 @@ mod layers;
 mod list;
 mod log_stores;
 mod node_records;
+mod objects;
 mod recovery;
 mod repair;
 mod verify;

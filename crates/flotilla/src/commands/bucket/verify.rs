@@ -1,5 +1,6 @@
 //! The `verify` command.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,6 +18,7 @@ use tokio::sync::{Mutex, Semaphore};
 use super::history::list_history_problems;
 use super::layers::{MAX_ATTEMPT_COUNT, is_pack_replaced};
 use super::node_records::verify_log;
+use super::objects::{CONCURRENT_READ_COUNT, Damage, ObjectCheck};
 use super::{Bucket, BucketArguments, describe_damage, run_on_bucket};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_size, print_result, start_progress};
@@ -52,13 +54,33 @@ struct Report {
     unavailable_log_stores: Vec<String>,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 struct Problem {
     /// `None` for an object of a log.
     shard: Option<ShardId>,
     /// `None` unless a single database is affected.
     database: Option<DatabaseName>,
     message: String,
+}
+
+impl Report {
+    /// Adds `message`, with which a read has failed, and the rest of `damage`.
+    fn add_problems(
+        &mut self,
+        shard: ShardId,
+        database: Option<&DatabaseName>,
+        message: String,
+        mut damage: Damage,
+    ) {
+        damage.0.retain(|key, _| !message.contains(key));
+        self.problems.extend(
+            [message].into_iter().chain(damage.0.into_values()).map(|message| Problem {
+                shard: Some(shard),
+                database: database.cloned(),
+                message,
+            }),
+        );
+    }
 }
 
 struct Verifier<'a> {
@@ -166,8 +188,8 @@ impl<'a> Verifier<'a> {
     async fn verify_shard(&self, shard: ShardId) -> Result<Report> {
         let mut report = Report::default();
         if let Err(message) = describe_damage(self.verify_databases(shard, &mut report).await)? {
-            report.problems.push(Problem { shard: Some(shard), database: None, message });
-            return Ok(report);
+            let damage = ObjectCheck::new(self.bucket).verify_shard(shard).await?;
+            report.add_problems(shard, None, message, damage);
         }
         let store = self.bucket.store.clone();
         let check = async move { verify_receipt_files(&store, shard).await };
@@ -175,6 +197,9 @@ impl<'a> Verifier<'a> {
         let reader = self.bucket.reader.clone();
         let check = async move { reader.check_watermark(shard).await.map(|()| Vec::new()) };
         report.problems.extend(self.run_check(Some(shard), check).await?);
+        // Each check reports an unreadable manifest.
+        let mut distinct = BTreeSet::new();
+        report.problems.retain(|problem| distinct.insert(problem.clone()));
         Ok(report)
     }
 
@@ -212,20 +237,24 @@ impl ShardCheck<'_> {
         report: &mut Report,
     ) -> Result<()> {
         let mut results = stream::iter(databases)
-            .map(async |(name, _)| (self.verify_database(name).await, name))
+            .map(async |(name, _)| {
+                let result = match describe_damage(self.verify_database(name).await)? {
+                    Ok(size_bytes) => Ok(size_bytes),
+                    Err(message) => Err((message, self.list_damaged_packs(name).await?)),
+                };
+                anyhow::Ok((result, name))
+            })
             .buffer_unordered(CONCURRENT_DATABASE_COUNT);
-        while let Some((result, name)) = results.next().await {
-            match describe_damage(result)? {
+        while let Some((result, name)) = results.try_next().await? {
+            match result {
                 Ok(Some(size_bytes)) => {
                     report.database_count += 1;
                     report.size_bytes += size_bytes;
                 }
                 Ok(None) => {}
-                Err(message) => report.problems.push(Problem {
-                    shard: Some(self.shard),
-                    database: Some(name.clone()),
-                    message,
-                }),
+                Err((message, damage)) => {
+                    report.add_problems(self.shard, Some(name), message, damage)
+                }
             }
             let count = self.verifier.checked_count.fetch_add(1, Ordering::Relaxed) + 1;
             self.verifier.progress.set_message(format!("verifying: {count} databases,"));
@@ -245,6 +274,24 @@ impl ShardCheck<'_> {
             })
             .await?;
         Ok(Some(version.get_size()))
+    }
+
+    /// Checks each layer of a database whose read has ended at its first error.
+    async fn list_damaged_packs(&self, name: &DatabaseName) -> Result<Damage> {
+        let mut damage = Damage::default();
+        let Some(version) = find_version(&*self.view.lock().await, name) else { return Ok(damage) };
+        let permit_count = CONCURRENT_READ_COUNT.min(version.layers.len()) as u32;
+        let _permit =
+            self.verifier.region_permits.acquire_many(permit_count * PERMITS_PER_REGION).await?;
+        let layers = version.layers.iter().map(|layer| (layer.reference, Some(version.page_size)));
+        ObjectCheck::new(self.verifier.bucket)
+            .verify_layers(self.shard, layers, &mut damage)
+            .await?;
+        let latest =
+            describe_damage(self.read_latest_version(name).await)?.unwrap_or(Some(version));
+        let layers = latest.iter().flat_map(|latest| latest.layers.iter());
+        damage.retain_packs(self.shard, layers.map(|layer| layer.reference.pack));
+        Ok(damage)
     }
 
     async fn verify_region(
@@ -274,7 +321,7 @@ impl ShardCheck<'_> {
         // A busy owner could overtake every read of the whole region, so each layer is checked by itself.
         let layers = latest.layers.iter().map(|layer| layer.reference);
         for layer in layers.filter(|layer| layer.region == region) {
-            if let Err(error) = bucket.verify_layer(self.shard, layer, latest.page_size).await
+            if let Err(error) = bucket.verify_layer(self.shard, layer, Some(latest.page_size)).await
                 && let Some(latest) = self.read_latest_version(name).await?
                 && !is_pack_replaced(&error, self.shard, &latest)
             {

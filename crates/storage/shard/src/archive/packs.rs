@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_format::archive::find_damaged_ranges;
 use flotilla_format::keys::format_pack_key;
-use flotilla_format::{Change, FormatError, PackId, Record, ShardId};
+use flotilla_format::{FormatError, PackId, Record, ShardId};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, Store};
 use futures::future::ready;
@@ -22,12 +22,7 @@ const MAX_CONCURRENT_PACKS: usize = 4;
 
 /// Returns the pack of each layer that `record` names, with a lower bound of its size.
 pub(super) fn list_named_packs(record: &Record) -> impl Iterator<Item = (PackId, u64)> {
-    let layers = match &record.change {
-        Change::Create { layers, .. }
-        | Change::Replace { layers, .. }
-        | Change::Undelete { layers, .. } => &layers[..],
-        _ => &[],
-    };
+    let layers = record.change.get_layers();
     layers.iter().map(|layer| (layer.pack, u64::from(layer.offset) + u64::from(layer.length)))
 }
 
