@@ -7,7 +7,8 @@ use crate::{check_error, configure_cluster, start_cluster};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn databases_are_created_configured_listed_and_deleted() {
-    let (cluster, client) = start_cluster(configure_cluster(2)).await;
+    let config = configure_cluster(2).with_node_flag("--public-url", "http://127.0.0.1:1");
+    let (cluster, client) = start_cluster(config).await;
     let settings = json!({"max_db_size": "2MiB"});
     let response = client.post_json("/v1/namespaces/a-1_b/create", &settings).await.unwrap();
     assert_eq!(response.parse_json().unwrap()["max_size_bytes"], 2 << 20);

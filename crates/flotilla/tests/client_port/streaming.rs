@@ -110,6 +110,42 @@ async fn result_that_is_cut_ends_in_an_error() {
     assert_eq!(summarize_entries(&entries).1, "STREAM_EXPIRED");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a row's JSON has the limit of a response")]
+async fn cursor_returns_a_row_within_the_size_limit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let body = json!({"batch": {"steps": [{"stmt": {"sql": "SELECT 1, zeroblob(26000000)"}}]}});
+    let request = reqwest::Client::new().post(format!("{}/db/app/v3/cursor", client.get_url()));
+    let response = request.bearer_auth(ADMIN_TOKEN).body(body.to_string()).send().await.unwrap();
+    let entries = parse_lines(&response.bytes().await.unwrap());
+    let summary = summarize_entries(&entries);
+    assert_eq!(summary, (1, "step_end"), "known issue: a row's JSON has the limit of a response");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: socket buffers hide a slow reader")]
+async fn steady_slow_reader_gets_all_rows() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let body = json!({"batch": build_batch(ROW_COUNT)}).to_string();
+    let request = format!(
+        "POST /db/app/v3/cursor HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
+         authorization: Bearer {ADMIN_TOKEN}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let address = client.get_url().trim_start_matches("http://");
+    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    stream.write_all(request.as_bytes()).await.unwrap();
+    // 5 KB a second, for longer than the pause of 60 s that ends a cursor.
+    for _ in 0..75 {
+        stream.read_exact(&mut [0; 5000]).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    let mut remainder = String::new();
+    let result = stream.read_to_string(&mut remainder).await;
+    let is_complete = result.is_ok() && remainder.contains("step_end");
+    assert!(is_complete, "known issue: socket buffers hide a slow reader");
+}
+
 /// The end of its connection would look like the end of the rows.
 #[tokio::test(flavor = "multi_thread")]
 async fn result_is_not_streamed_over_http_1_0() {

@@ -17,6 +17,7 @@ mod minio;
 mod missing_pack;
 mod moves;
 mod random;
+mod silent_stores;
 mod slow_queries;
 mod sql;
 mod stalled_log;

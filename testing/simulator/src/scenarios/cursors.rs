@@ -93,6 +93,20 @@ pub async fn run_join_beside_cursors() -> Result<(), Failure> {
     .await
 }
 
+/// The owner of a cursor drains. The cursor's reader, which uses another node, must get all rows.
+pub async fn run_drain_beside_cursor() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 1, 1), async |cluster| {
+        let (owner, database) = (cluster.find_owner(0)?, get_database_name(0));
+        let target = Target::AnyExcept(owner.index);
+        let query = format!("SELECT value, zeroblob(100000) FROM generate_series(1, {ROW_COUNT})");
+        let reply = open_cursor(cluster, target, &database, &[&query]).await?;
+        owner.machine.shut_down().await;
+        let result = require_all_rows(cluster, target, &database, reply).await;
+        result.map_err(|failure| format!("the cursor was cut: {}", failure.description).into())
+    })
+    .await
+}
+
 async fn send_operation(
     cluster: &Cluster,
     target: Target,

@@ -24,6 +24,7 @@ mod impairments;
 mod large_transactions;
 mod limited_links;
 mod log_bucket_reads;
+mod main_outage;
 mod named_damage;
 mod operator_steps;
 mod page_fetches;
@@ -253,6 +254,12 @@ pub enum Scenario {
     StreamedCursors,
     /// A node joins while each database has a cursor that is not read.
     JoinBesideCursors,
+    /// A node drains while one of its cursors is half read.
+    DrainBesideCursor,
+    /// The load becomes uneven while the main bucket refuses writes.
+    ImbalanceDuringMainWriteOutage,
+    /// Small commits fill the write budget while the main bucket is down.
+    CommitsDuringMainOutage,
     /// A request kills each owner that executes it.
     CrashingRequest,
     /// A third of the nodes lose power at once.
@@ -791,6 +798,11 @@ impl Scenario {
             Self::TransactionResets => retries::run_transaction_resets().await,
             Self::IndependentTransactions => transactions::run_independent_transactions().await,
             Self::StreamedCursors => cursors::run_streamed_cursors().await,
+            Self::DrainBesideCursor => cursors::run_drain_beside_cursor().await,
+            Self::ImbalanceDuringMainWriteOutage => {
+                main_outage::run_imbalance_during_write_outage().await
+            }
+            Self::CommitsDuringMainOutage => main_outage::run_commits_during_outage().await,
             Self::JoinBesideCursors => cursors::run_join_beside_cursors().await,
             Self::CrashingRequest => retries::run_crashing_request().await,
             Self::MassFailure => retries::run_mass_failure().await,

@@ -115,3 +115,11 @@ fn takeover_discards_no_commit_of_an_export_without_one_log_bucket() {
         "known issue: an export without one log bucket shows a pending commit"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: unsegmented records have a sixth of the budget")]
+fn outage_of_the_main_bucket_stops_commits_only_at_the_write_budget() {
+    let failure_count =
+        crate::count_failures(Scenario::CommitsDuringMainOutage, 1, "commits stopped after");
+    assert_eq!(failure_count, 0, "known issue: unsegmented records have a sixth of the budget");
+}

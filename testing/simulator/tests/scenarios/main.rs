@@ -4,6 +4,7 @@ mod failure_rule;
 mod history;
 mod limited_links;
 mod log_stores;
+mod planned_moves;
 
 use std::num::NonZeroUsize;
 
