@@ -64,6 +64,7 @@ The search grows its distance eightfold and then bisects, so a busy database cos
 
 If a commit after the timestamp is followed by one before it, a clock was ahead at the first or behind at the second, and the records do not tell which. Finding such a pair would need all later records, so the owner
 notes each reversal as it logs or replays it. The note is a hull for the whole shard, which only says which steps to scan: a database without such a pair is not refused.
+That first refused ten minutes of right answers after a clock was ten minutes behind. The owner now omits the note if the store's `Date` shows that its own clock is the wrong one. A successor that replays such a commit cannot know that, and notes it.
 
 ## Restore in place
 

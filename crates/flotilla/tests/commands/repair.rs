@@ -272,6 +272,58 @@ async fn check_outdated_manifest(restores_latest: bool, has_inherited_log: bool)
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reset_of_an_outdated_manifest_revives_no_revoked_token() {
+    use crate::history::{create_token_client, get_query_status};
+    let fixture = Fixture::start_with_snapshots("100ms", "1s").await;
+    let (harness, keys) = (&fixture.harness, [format_manifest_key(ShardId(0))]);
+    let (client, [victim, neighbour, other]) = (&harness.cluster.get_client(0), &fixture.names);
+    let run_command = async |command: String| harness.run_command(&command).await.expect_success();
+    // It waits for a snapshot.
+    run_command(format!("token revoke {victim}")).await;
+    let mut token_clients = Vec::new();
+    for name in &fixture.names {
+        token_clients.push(create_token_client(client, name).await);
+    }
+    client.delete_database(neighbour).await.unwrap();
+    let read_outdated = async || {
+        let bytes = fixture.read_object(&keys[0]).await;
+        ensure!(!Manifest::decode(&bytes)?.history.deletions.is_empty());
+        Ok(bytes)
+    };
+    let outdated = wait_until("a snapshot has the deletion", read_outdated).await.unwrap();
+    run_command(format!("db undelete {neighbour}")).await;
+    for name in [victim, neighbour] {
+        run_command(format!("token revoke {name}")).await;
+    }
+    let last_sequence = Manifest::decode(&fixture.read_object(&keys[0]).await).unwrap().checkpoint;
+    let check_trimming = async || {
+        let record =
+            NodeRecord::decode(&fixture.read_object(&fixture.list_keys("nodes").await[0]).await)?;
+        // The other shard has a creation and a table.
+        ensure!(record.segmented_lsn.0 >= last_sequence.0 + 2 && record.segments.is_empty());
+        Ok(())
+    };
+    wait_until("the log is trimmed", check_trimming).await.unwrap();
+    fixture.damage_objects(&keys, |bytes| *bytes = outdated.to_vec()).await;
+    fixture.expect_error(VICTIM, &keys).await;
+    let report = run_command("repair --store STORE --yes --reset-shard 0".to_owned()).await;
+    fixture.expect_row_counts(&[(VICTIM, 0)]).await;
+    run_command(format!("db undelete {neighbour}")).await;
+    let new_client = create_token_client(client, victim).await;
+    for _ in 0..2 {
+        let mut statuses = vec![get_query_status(&new_client, victim).await];
+        for (token_client, name) in token_clients.iter().zip([victim, neighbour, other]) {
+            statuses.push(get_query_status(token_client, name).await);
+        }
+        assert_eq!(statuses, [200, 401, 401, 200]);
+        fixture.kill_node().await;
+        fixture.start_node().await;
+        fixture.expect_row_counts(&[(VICTIM, 0), (OTHER, 0)]).await;
+    }
+    assert!(report.contains("need new tokens"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn repair_fails_while_a_pack_is_missing() {
     let fixture = Fixture::start_with_snapshots("100ms", "1s").await;
     let check_snapshot = || async {

@@ -296,6 +296,9 @@ async fn load_replica(
         replica.recent_entries = context.log.archives_without_main_bucket().then(Default::default);
         match replica.replay_within_budget(entries, reservation).await? {
             ControlFlow::Continue(()) => {
+                if crate::repair::get_pending_revocation(&manifest.value).is_some() {
+                    replica.contents.load_databases(&replica.packs, None).await?;
+                }
                 if let Some(entries) = replica.recent_entries.take() {
                     context.log.buffer_inherited_entries(entries.into_entries());
                 }

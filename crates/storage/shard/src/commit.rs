@@ -177,12 +177,11 @@ impl Shard {
                 commit.charge,
             );
             self.context.new_record_bytes.fetch_add(commit.record_bytes, Ordering::Relaxed);
-            let last_commit_at_ms = database.metadata.last_commit_at_ms;
-            contents.time_reversals.add_record(
-                contents.sequence,
-                commit.unix_time_ms,
-                last_commit_at_ms,
-            );
+            let (time_ms, last_time_ms) =
+                (commit.unix_time_ms, database.metadata.last_commit_at_ms);
+            if time_ms < last_time_ms && !self.context.is_clock_behind(time_ms, last_time_ms) {
+                contents.time_reversals.add_record(contents.sequence, time_ms, last_time_ms);
+            }
             database.metadata.record_commit(commit.unix_time_ms, commit.record_bytes);
             self.activity.count_record(commit.record_bytes);
             database.add_logged_version(lsn, commit.version);

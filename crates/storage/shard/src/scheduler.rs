@@ -78,7 +78,10 @@ impl OwnedShards {
 
     /// Call it before the shard's first record, so that the record's segment is kept.
     pub fn insert(&self, shard: Arc<Shard>) {
-        self.shards.write().insert(shard.id, shard);
+        // The lock keeps requests from finding the shard, and the log from freeing those records.
+        let mut shards = self.shards.write();
+        shard.log_pending_revocation();
+        shards.insert(shard.id, shard);
     }
 
     /// Call it only after `Shard::retain_records`.

@@ -82,6 +82,8 @@ pub enum Scenario {
     ExpiryWithWrongClock,
     /// Slow recoveries from the archive of a running cluster without a history.
     RecoveryBesideExpiry,
+    /// Earlier states before an owner's clock was ten minutes behind.
+    RestoresBeforeSlowClock,
     /// A history of one minute levels off, and frees the space of deleted databases.
     HistoryExpiry,
     /// Takeovers and restores after 1,500 snapshots.
@@ -651,6 +653,9 @@ impl Scenario {
             Self::ChangedBackupOptions => history::policy::run_changed_backup_options().await,
             Self::ExpiryWithWrongClock => history::policy::run_expiry_with_wrong_clock().await,
             Self::RecoveryBesideExpiry => history::policy::run_recovery_beside_expiry().await,
+            Self::RestoresBeforeSlowClock => {
+                history::step_times::run_restores_before_slow_clock().await
+            }
             Self::HistoryExpiry => history::run_history_expiry().await,
             Self::LongHistory => history::run_long_history().await,
             Self::ArchiveUnderFaults => history::archive::run_archive_under_faults().await,

@@ -61,6 +61,11 @@ fn recovery_is_complete_within_the_grace_period_and_names_a_later_expiry() {
 }
 
 #[test]
+fn clock_that_is_behind_makes_no_earlier_state_ambiguous() {
+    assert_seeds_pass(Scenario::RestoresBeforeSlowClock, 2);
+}
+
+#[test]
 fn history_levels_off_and_frees_the_space_of_deleted_databases() {
     assert_seeds_pass(Scenario::HistoryExpiry, 4);
 }

@@ -228,6 +228,11 @@ fn format_report(report: &Report) -> String {
     for loss in &report.losses {
         let count = loss.lost_record_count.map_or("unknown".to_owned(), |count| count.to_string());
         add_line(format!("shard {}: {}; lost records: {count}", loss.shard, loss.cause));
+        if loss.revokes_tokens {
+            add_line(
+                "  all its databases need new tokens, since a revocation may be lost".to_owned(),
+            );
+        }
         for (name, count) in &loss.dropped_changes {
             add_line(format!(
                 "  database {name} also loses the changes that depend on them: {count}"

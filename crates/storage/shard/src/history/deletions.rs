@@ -121,7 +121,8 @@ impl Shard {
         let DeletionEvent { name, metadata, .. } = event;
         let mut settings = metadata.settings;
         // Nodes remember the tokens that the other database has refused, and its external tokens must not open this one.
-        if *is_name_reused {
+        // A repair may have given up an undelete, and a revocation after that.
+        if *is_name_reused || event.sequence <= self.get_manifest().token_revocation.sequence {
             settings.revoke_tokens(self.context.get_unix_time_ms());
         }
         let mut state = self.lock_if_serving()?;

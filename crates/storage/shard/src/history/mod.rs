@@ -71,6 +71,13 @@ impl ShardContext {
         *self.backup_policy.lock() = policy.into();
     }
 
+    /// Returns whether the store's clock is closer to `last_time_ms`, that of a database's previous commit, than to the
+    /// earlier `time_ms` of its next one. That commit then rightly counts as later, and no timestamp is ambiguous.
+    pub(crate) fn is_clock_behind(&self, time_ms: u64, last_time_ms: u64) -> bool {
+        let store_time_ms = self.store.get_server_time().map_or(0, |time| time.as_millis() as u64);
+        store_time_ms > time_ms.midpoint(last_time_ms)
+    }
+
     /// Sets the start time in the `manifest` of a claim if the shard's snapshots have no history, as after an upgrade
     /// or a recovery. A policy with a start time says that for all shards.
     pub(crate) fn start_history(&self, manifest: &mut Manifest) {

@@ -20,6 +20,8 @@ pub struct ShardLoss {
     pub dropped_changes: BTreeMap<DatabaseName, u64>,
     /// The databases whose last commit may be among the lost records, and the time of the last that remains.
     pub last_commit_times_ms: BTreeMap<DatabaseName, u64>,
+    /// Whether all databases of the shard need new tokens, since a revocation may be among the lost records.
+    pub revokes_tokens: bool,
 }
 
 /// Returns the inherited records of `manifest` that the ascending `sequences` lack.
@@ -60,8 +62,16 @@ pub(super) async fn describe_loss(
     let last_commit_times_ms = (list_transaction_ids(&replica).intersection(&transaction_ids))
         .map(|(name, _)| (name.clone(), get_time(name)))
         .collect();
+    let revokes_tokens = super::get_pending_revocation(&replica.manifest.value).is_some();
     let Replica { id: shard, dropped_changes, .. } = replica;
-    Ok(ShardLoss { shard, cause, lost_record_count, dropped_changes, last_commit_times_ms })
+    Ok(ShardLoss {
+        shard,
+        cause,
+        lost_record_count,
+        dropped_changes,
+        last_commit_times_ms,
+        revokes_tokens,
+    })
 }
 
 fn list_transaction_ids(replica: &Replica) -> BTreeSet<(DatabaseName, u64)> {

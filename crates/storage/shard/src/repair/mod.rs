@@ -5,6 +5,7 @@
 //! log, which other shards need too. `journal/damaged-objects.md` has the reasons.
 
 mod loss;
+mod revocation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use flotilla_budget::WriteBudget;
 use flotilla_format::keys::{format_manifest_key, format_slot_key};
 use flotilla_format::{
     Epoch, FormatError, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord, NodeStatus,
-    Payload, Sequence, ShardId, StoredFormat,
+    Payload, Sequence, ShardId, StoredFormat, TokenRevocation,
 };
 use flotilla_log::{
     LogReaders, SalvagedLog, read_batch_part, read_record_bytes, salvage_log, seal_all_logs,
@@ -27,6 +28,7 @@ use tokio::sync::OnceCell;
 
 pub use self::loss::ShardLoss;
 use self::loss::{count_lost_records, describe_loss, find_lost_records};
+pub(crate) use self::revocation::get_pending_revocation;
 use crate::Replica;
 use crate::watermark::{StoredWatermark, check_version};
 
@@ -240,6 +242,13 @@ impl Repairer {
         if lost_count > 0 {
             manifest.value.rollback_time_ms =
                 self.store.get_runtime().get_unix_time().as_millis() as u64;
+            // A revocation is final once a snapshot has it, so only the loss of a snapshot can undo one.
+            if outdated_error.is_some() {
+                manifest.value.token_revocation = TokenRevocation {
+                    sequence: manifest.value.get_last_sequence(),
+                    unix_time_ms: manifest.value.rollback_time_ms,
+                };
+            }
             let cause =
                 read_error.filter(|_| is_end_known).map_or(cause, |error| error.to_string());
             let replica = self.create_replica(shard, &manifest);

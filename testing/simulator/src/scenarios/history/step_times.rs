@@ -142,3 +142,25 @@ pub async fn run_restores_after_wrong_clock() -> Result<(), Failure> {
     })
     .await
 }
+
+/// An owner's clock is ten minutes behind while a database commits. The states before that remain exact.
+pub async fn run_restores_before_slow_clock() -> Result<(), Failure> {
+    run_script(create_config(), async |cluster| {
+        let timelines = create_timelines(cluster, 1).await?;
+        update_rows(&timelines, MINUTE / 2, Duration::from_secs(2)).await?;
+        let times = timelines[0].list_commit_times();
+        let process = cluster.find_owner(0)?.machine.get_process().expect("the owner runs");
+        process.platform.set_wall_clock_error(-10 * MINUTE.as_millis() as i64);
+        update_rows(&timelines, MINUTE / 2, Duration::from_secs(2)).await?;
+        process.platform.set_wall_clock_error(0);
+        for time in &times[..times.len() - 1] {
+            let file =
+                timelines[0].take_sample(*time).await.result.map_err(|error| error.to_string())?;
+            timelines[0]
+                .check_recovered_file(Some(&file), *time, *time)
+                .map_err(Failure::from_loss)?;
+        }
+        Ok(())
+    })
+    .await
+}
