@@ -44,15 +44,16 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
-    /// Has the default node settings but no history, which would hide an early deletion, and payloads that are small enough for cheap runs.
+    /// Has the default node settings, and payloads that are small enough for cheap runs. An odd seed has no history,
+    /// which would hide an early deletion.
     pub fn new(machine_count: usize, shard_count: u32, database_count: usize) -> Self {
         let workload = WorkloadConfig {
             payload_bytes: 16..1500,
             large_payload_bytes: 70_000..400_000,
             ..WorkloadConfig::new(random::generate_u64(), database_count)
         };
-        let node =
-            NodeConfig { history_retention: Duration::ZERO, ..NodeConfig::new(String::new()) };
+        let mut node = NodeConfig::new(String::new());
+        node.history_retention *= u32::from(random::get_seed().is_multiple_of(2));
         Self {
             machine_count,
             shard_count,
@@ -61,6 +62,12 @@ impl ClusterConfig {
             log_bucket_numbers: None,
             has_archive: false,
         }
+    }
+
+    /// For a run that counts stored objects, or whose history would not fit in memory.
+    pub fn without_history(mut self) -> Self {
+        self.node.history_retention = Duration::ZERO;
+        self
     }
 
     pub fn with_zones(self) -> Self {

@@ -63,7 +63,8 @@ pub fn measure_scale(
     report: impl FnMut(PhaseReport) + 'static,
 ) -> Result<(), Failure> {
     let run = async move {
-        let mut config = ClusterConfig::new(node_count, shard_count, node_count.max(100));
+        let mut config =
+            ClusterConfig::new(node_count, shard_count, node_count.max(100)).without_history();
         config.workload = config.workload.with_single_request_operations();
         ScaleRun { cluster: Cluster::new(config), report: Box::new(report) }.run_phases().await
     };

@@ -133,7 +133,7 @@ define_mutation_tests! {
     archiving_a_base_without_its_packs_is_caught:
         ArchiveBaseWithoutPacks in ArchiveUnderFaults violates P1Durability,
     expiring_archived_packs_early_is_caught:
-        ExpireArchivedPacks in ArchiveUnderFaults violates P1Durability,
+        ExpireArchivedPacks in RecoveriesNearHorizon violates P1Durability,
     recovering_revoked_tokens_is_caught:
         RecoverRevokedTokens in ArchiveUnderFaults violates P1Durability,
     skipping_unarchived_history_is_caught:

@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use super::with_scheduler;
 
+pub fn get_seed() -> u64 {
+    with_scheduler(|scheduler| scheduler.seed)
+}
+
 pub fn generate_u64() -> u64 {
     with_scheduler(|scheduler| scheduler.rng.u64(..))
 }

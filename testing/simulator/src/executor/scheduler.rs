@@ -30,6 +30,7 @@ struct Task {
 
 pub struct Scheduler {
     pub time: Duration,
+    pub seed: u64,
     pub rng: fastrand::Rng,
     pub trace: Xxh3Default,
     pub timers: Timers,
@@ -82,6 +83,7 @@ impl Scheduler {
         let clock = Clock::new(Duration::ZERO, Duration::ZERO);
         Self {
             time: Duration::ZERO,
+            seed,
             rng: fastrand::Rng::with_seed(seed),
             trace: Xxh3Default::new(),
             timers: Timers::default(),

@@ -321,7 +321,7 @@ async fn start_single_node() -> Result<(std::rc::Rc<Cluster>, DatabaseName), Fai
 async fn start_node_with_backlog(
     max_backlog_bytes: u64,
 ) -> Result<(std::rc::Rc<Cluster>, DatabaseName), Failure> {
-    let mut config = ClusterConfig::new(1, 1, 1);
+    let mut config = ClusterConfig::new(1, 1, 1).without_history();
     config.node.max_backlog_bytes = max_backlog_bytes;
     config.workload = config.workload.with_single_request_operations();
     config.node =

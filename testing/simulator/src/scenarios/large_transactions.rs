@@ -106,7 +106,7 @@ pub async fn run_read_of_undurable_layers() -> Result<(), Failure> {
 
 /// The update changes no interior page of the table.
 pub async fn run_update_of_all_rows() -> Result<(), Failure> {
-    let mut config = ClusterConfig::new(1, 1, 1);
+    let mut config = ClusterConfig::new(1, 1, 1).without_history();
     config.node.snapshot_period = Duration::from_secs(1);
     add_scratch_space(&mut config, 256 << 10);
     run_script(config, async |cluster| {

@@ -84,6 +84,8 @@ pub enum Scenario {
     RecoveryBesideExpiry,
     /// Earlier states before an owner's clock was ten minutes behind.
     RestoresBeforeSlowClock,
+    /// Recoveries to the earliest times of the retention, while the archive expires.
+    RecoveriesNearHorizon,
     /// A history of one minute levels off, and frees the space of deleted databases.
     HistoryExpiry,
     /// Takeovers and restores after 1,500 snapshots.
@@ -656,6 +658,7 @@ impl Scenario {
             Self::RestoresBeforeSlowClock => {
                 history::step_times::run_restores_before_slow_clock().await
             }
+            Self::RecoveriesNearHorizon => history::policy::run_recoveries_near_horizon().await,
             Self::HistoryExpiry => history::run_history_expiry().await,
             Self::LongHistory => history::run_long_history().await,
             Self::ArchiveUnderFaults => history::archive::run_archive_under_faults().await,

@@ -111,7 +111,7 @@ pub async fn run_read_after_revocation(is_paused: bool) -> Result<(), Failure> {
 
 /// Each revocation requests a snapshot. Unused packs must be deleted although one of those is always running.
 pub async fn run_overlapping_snapshot_requests() -> Result<(), Failure> {
-    let mut config = ClusterConfig::new(1, 1, 1);
+    let mut config = ClusterConfig::new(1, 1, 1).without_history();
     config.node.snapshot_period = Duration::from_millis(500);
     run_script(config, async |cluster| {
         let request_snapshots = async |_| {

@@ -58,7 +58,7 @@ pub async fn run_damaged_copies() -> Result<(), Failure> {
 pub async fn run_bucket_outage_under_load() -> Result<(), Failure> {
     const OUTAGE_SECONDS: usize = 10;
     const MAX_UPLOADS_PER_SECOND: usize = 100;
-    let mut config = ClusterConfig::new(2, 2, 8).with_zones();
+    let mut config = ClusterConfig::new(2, 2, 8).with_zones().without_history();
     config.node.snapshot_period = Duration::from_secs(2);
     run_script(config, async |cluster| {
         require_success("an operation", cluster.run_burst(Target::Any, 200, Duration::from_secs(1)).await)?;

@@ -66,6 +66,11 @@ fn clock_that_is_behind_makes_no_earlier_state_ambiguous() {
 }
 
 #[test]
+fn archive_has_the_earliest_states_of_the_retention() {
+    assert_seeds_pass(Scenario::RecoveriesNearHorizon, 4);
+}
+
+#[test]
 fn history_levels_off_and_frees_the_space_of_deleted_databases() {
     assert_seeds_pass(Scenario::HistoryExpiry, 4);
 }

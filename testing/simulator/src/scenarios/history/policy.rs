@@ -7,6 +7,7 @@ use flotilla_node::{BackupOptions, Timestamp};
 use flotilla_shard::archive::RecoveryError;
 
 use super::archive::{recover_cluster, require_no_problems};
+use super::archive_rules::require_exact_recovery;
 use super::timeline::Timeline;
 use super::{MINUTE, create_timelines, get_timestamp, update_rows};
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
@@ -203,6 +204,22 @@ pub async fn run_recovery_beside_expiry() -> Result<(), Failure> {
         require(matches!(result, Err(RecoveryError::Expired)), || {
             format!("the overtaken recovery has the result {result:?}")
         })
+    })
+    .await
+}
+
+/// The archive has expired many bases, and has the states from the start of the retention on.
+pub async fn run_recoveries_near_horizon() -> Result<(), Failure> {
+    const RETENTION: Duration = Duration::from_secs(120);
+    run_script(create_config(RETENTION), async |cluster| {
+        let timelines = create_timelines(cluster, 2).await?;
+        update_rows(&timelines, 3 * RETENTION, WRITE_INTERVAL).await?;
+        for (index, age) in [RETENTION, RETENTION * 3 / 4, RETENTION / 2].into_iter().enumerate() {
+            let time = Timestamp(get_timestamp().0 - age.as_millis() as u64);
+            require_exact_recovery(cluster, ARCHIVE_BUCKET + 1 + index, &timelines[0], time)
+                .await?;
+        }
+        Ok(())
     })
     .await
 }

@@ -28,7 +28,7 @@ const PERIOD_COUNT: u32 = 30;
 /// Small databases must stay within three layers, the store within 2.5 times the data, and deleted databases
 /// must free their space.
 pub async fn run_aged_load() -> Result<(), Failure> {
-    let mut config = ClusterConfig::new(1, random::choose_item(&[1, 4, 100]), 1);
+    let mut config = ClusterConfig::new(1, random::choose_item(&[1, 4, 100]), 1).without_history();
     config.node.snapshot_period = SNAPSHOT_PERIOD;
     // The cache of fetched blocks has a minimum size, which takes the place of most of the disk.
     (config.node.disk_cache_bytes, config.node.memory_cache_bytes) = (4 << 20, 6 << 20);
@@ -117,7 +117,7 @@ fn compute_stored_ratio(cluster: &Cluster, entries: &[DatabaseEntry]) -> f64 {
 pub async fn run_queue_of_cold_updates() -> Result<(), Failure> {
     const DATABASE_BYTES: usize = 100_000_000;
     const UPDATE_COUNT: usize = 1500;
-    let mut config = ClusterConfig::new(1, 1, 1);
+    let mut config = ClusterConfig::new(1, 1, 1).without_history();
     config.node.snapshot_period = SNAPSHOT_PERIOD;
     (config.node.disk_cache_bytes, config.node.memory_cache_bytes) = (4 << 20, 8 << 20);
     run_script(config, async |cluster| {

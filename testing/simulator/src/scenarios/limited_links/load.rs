@@ -59,7 +59,8 @@ impl LoadConfig {
 
     fn configure_cluster(&self) -> ClusterConfig {
         let shard_count = self.shards_per_node * self.node_count as u32;
-        let mut config = ClusterConfig::new(self.node_count, shard_count, self.node_count);
+        let mut config =
+            ClusterConfig::new(self.node_count, shard_count, self.node_count).without_history();
         config.node.max_backlog_bytes /= self.scale_divisor as u64;
         config.node.memory_cache_bytes /= self.scale_divisor as u64;
         if self.scales_base_load {
