@@ -156,6 +156,12 @@ define_mutation_tests! {
         InferArchiveEnd in DamageOfEachArchivedObject violates P1Durability,
     recovering_the_tokens_of_a_namesake_is_caught:
         RecoverNamesakeTokens in RecoveryOfReusedName violates P1Durability,
+    truncating_an_abandoned_log_is_caught:
+        TruncateAbandonedLog in ArchiveAfterAbandonment violates P1Durability,
+    archiving_only_segments_is_caught:
+        ArchiveOnlySegments in ArchiveWithoutMainBucket violates P1Durability,
+    trusting_the_time_of_one_base_is_caught:
+        TrustOneBaseTime in RecoveryAfterWrongClock violates P1Durability,
     repairing_a_live_shard_is_caught:
         RepairLiveShard in RepairedObjects violates P1Durability,
     applying_a_snapshot_over_a_large_commit_is_caught:

@@ -130,6 +130,12 @@ pub enum Mutation {
     InferArchiveEnd,
     /// A recovery keeps the tokens that an own issuer has signed for a later database of the same name.
     RecoverNamesakeTokens,
+    /// A seal without a quorum ends the log at its last readable record, so later owners reuse sequence numbers.
+    TruncateAbandonedLog,
+    /// Only the segment writer fills the archive's buffer.
+    ArchiveOnlySegments,
+    /// A recovery to a time ends at the first base with a later one.
+    TrustOneBaseTime,
     /// A recovery at a time has the token settings of that time.
     RecoverRevokedTokens,
     /// A repair replaces the manifest of an owner that is not sealed.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use flotilla_format::{BlobRef, LogEntry, Lsn, Payload, Sequence, ShardId};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 
 use crate::Log;
 
@@ -116,8 +117,10 @@ impl Log {
     ) -> Vec<LogEntry> {
         let buffer = &mut *self.archive_buffer.lock();
         let state = self.state.lock();
-        let new_entries =
-            buffer.select_new_entries(&state.unsegmented, state.batcher.get_durable_lsn());
+        let new_entries = match is_mutated(Mutation::ArchiveOnlySegments) {
+            true => Vec::new(),
+            false => buffer.select_new_entries(&state.unsegmented, state.batcher.get_durable_lsn()),
+        };
         drop(state);
         buffer.add_entries(new_entries);
         let (entries, mut taken_entries) =

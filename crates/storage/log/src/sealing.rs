@@ -76,7 +76,7 @@ pub async fn seal_log(
         store.get_runtime().run_with_timeout(HEARTBEAT_TIMEOUT, read_durable_lsn(store, target));
     let (log, heartbeat_lsn) = join(close_log(buckets, target, &record), heartbeat_lsn).await;
     let ClosedLog { mut slots, fence_time } = log?;
-    if is_end_unknown {
+    if is_end_unknown && !is_mutated(Mutation::TruncateAbandonedLog) {
         // Abandoned buckets may have had the only copies of later batches, whose records an archive may have. A
         // damaged last slot makes the repair skip their sequence numbers, so that no owner reuses them.
         let last_batch = slots.iter().rfind(|(_, object)| object.get_batch().is_some());

@@ -126,6 +126,8 @@ pub enum Scenario {
     DamagedPackBeforeItsCopy,
     /// A repair gives up records that the archive has.
     ArchiveAfterRepair,
+    /// The quorum of the log buckets is abandoned with records that only the archive has.
+    ArchiveAfterAbandonment,
     /// The main bucket is put back from a copy, and keeps its archive.
     ArchiveAfterRestoredBucket,
     /// One log bucket has the only copy of a batch, and is destroyed.
@@ -697,6 +699,9 @@ impl Scenario {
             }
             Self::DamagedPackBeforeItsCopy => {
                 history::archive_damage::run_damaged_pack_before_its_copy().await
+            }
+            Self::ArchiveAfterAbandonment => {
+                history::archive_damage::run_archive_after_abandonment().await
             }
             Self::ArchiveAfterRepair => history::archive_damage::run_archive_after_repair().await,
             Self::ArchiveAfterRestoredBucket => {

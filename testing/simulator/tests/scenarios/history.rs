@@ -174,6 +174,11 @@ fn recovery_skips_the_records_that_a_repair_has_given_up() {
 }
 
 #[test]
+fn recovery_skips_the_records_of_abandoned_log_buckets() {
+    assert_seeds_pass(Scenario::ArchiveAfterAbandonment, 8);
+}
+
+#[test]
 fn archive_is_not_continued_from_a_copy_of_the_main_bucket() {
     assert_seeds_pass(Scenario::ArchiveAfterRestoredBucket, 8);
 }

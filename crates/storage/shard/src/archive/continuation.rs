@@ -18,6 +18,7 @@ use crate::Shard;
 /// What the manifest of a shard's claim had, which the first snapshot replaces.
 pub(crate) struct ClaimedState {
     version: u64,
+    checkpoint: Sequence,
     /// The last record of the earlier owners.
     last_sequence: Sequence,
     pub(super) loss: Option<RecordedLoss>,
@@ -29,6 +30,7 @@ impl ClaimedState {
     pub fn new(manifest: &Manifest) -> Self {
         Self {
             version: manifest.version,
+            checkpoint: manifest.checkpoint,
             last_sequence: manifest.get_last_sequence(),
             loss: RecordedLoss::new(&manifest.lost, manifest.rollback_time_ms),
             is_archived: false.into(),
@@ -99,10 +101,10 @@ impl Archiver {
             state.record_gap();
             return Ok(Continuation { sequence: checkpoint, repeated_record: None });
         }
-        // It must cost no read of a log for an idle shard, but a repair needs a chunk even without a new record.
+        // The repeat must add no read of the main bucket, but a repair needs a chunk even without a new record.
         let is_idle =
             continuation.sequence == shard.claimed.last_sequence && shard.claimed.loss.is_none();
-        if !is_first_check || is_idle || continuation.sequence == checkpoint {
+        if !is_first_check || is_idle || continuation.sequence == shard.claimed.checkpoint {
             continuation.repeated_record = None;
         }
         if let Some((sequence, _)) = continuation.repeated_record {

@@ -140,7 +140,7 @@ impl<'a> ShardSource<'a> {
             };
             add_evidence(&base, &mut losses);
             // The checkpoint of a base can be much earlier than its time.
-            if index >= later_index
+            if (index >= later_index || is_mutated(Mutation::TrustOneBaseTime))
                 && end.time_ms.is_some_and(|time_ms| time_ms <= base.chunk_end.time_ms)
             {
                 end.last_sequence = Some(base.chunk_end.sequence);

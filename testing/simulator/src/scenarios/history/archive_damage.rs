@@ -187,6 +187,39 @@ pub async fn run_archive_after_repair() -> Result<(), Failure> {
     Ok(())
 }
 
+/// The last commits are in the archive and in no segment, when the only log bucket is lost, or two of three.
+pub async fn run_archive_after_abandonment() -> Result<(), Failure> {
+    let (mut config, bucket_count) = (configure_cluster(1, 1), random::choose_item(&[1, 3]));
+    config.log_bucket_numbers = Some((0..bucket_count).collect());
+    config.node.snapshot_period = 10 * MINUTE;
+    let cluster = &start_cluster(config).await?;
+    let client = &DatabaseClient::new(cluster, "shop".to_owned());
+    client.create_database().await.map_err(|error| error.to_string())?;
+    insert_row(client, 10).await?;
+    sleep(MINUTE / 2).await;
+    let lost_numbers = Vec::from_iter(0..bucket_count.div_ceil(2));
+    // The third bucket lags too.
+    let outage = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+        matches!(request.bucket, None | Some(2))
+    });
+    for _ in 0..3 {
+        insert_row(client, 20).await?;
+    }
+    wait_until_archived(cluster).await?;
+    cluster.machines[0].kill();
+    outage.discard_messages();
+    lost_numbers.iter().for_each(|number| cluster.store.empty_log_bucket(*number));
+    cluster.abandon_buckets(&lost_numbers).await?;
+    cluster.run_repair().await;
+    cluster.set_log_bucket_numbers([3]);
+    let _bases = hold_uploads(cluster, "bases/");
+    cluster.start_machines(1).await?;
+    let file = insert_row(client, 30).await?;
+    sleep(MINUTE / 2).await;
+    let check = require_recovered_file(cluster, ARCHIVE_BUCKET + 1, None, ("shop", &file));
+    check.await.map_err(Failure::from_loss)
+}
+
 fn hold_snapshots(cluster: &Cluster) -> Interception {
     cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
         request.bucket.is_none() && request.is_real_upload("layers/")

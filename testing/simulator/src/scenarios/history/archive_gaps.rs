@@ -161,7 +161,8 @@ pub async fn run_archive_without_main_bucket() -> Result<(), Failure> {
                 start_time.0
             )
         },
-    )?;
+    )
+    .map_err(|failure| Failure::from_loss(failure.description))?;
     for timeline in &timelines[names.len()..] {
         let file = databases.get(&timeline.client.name).map(|(_, file)| file);
         timeline.check_recovered_file(file, start_time, Timestamp(u64::MAX))?;
@@ -227,7 +228,7 @@ pub async fn run_recovery_after_wrong_clock() -> Result<(), Failure> {
     let is_named = names.any(|name| name.as_str() == timelines[0].client.name);
     for timeline in &timelines[usize::from(is_named)..] {
         let file = databases.get(&timeline.client.name).map(|(_, file)| file);
-        timeline.check_recovered_file(file, time, time)?;
+        timeline.check_recovered_file(file, time, time).map_err(Failure::from_loss)?;
     }
     let end_time = get_timestamp();
     destroy_main_bucket(cluster).await;
