@@ -4,7 +4,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_node::{
-    BackupOptions, Credential, Node, NodeConfig, NodeError, NodeServices, Operation, Reply, Request, open_backup, open_cluster,
+    BackupOptions, Credential, Node, NodeConfig, NodeError, NodeServices, Operation, Reply,
+    Request, open_backup, open_cluster,
 };
 use flotilla_pages::NoCacheDevice;
 use flotilla_peer::{Lane, Message, Transport, TransportError};
