@@ -6,7 +6,7 @@ of a large commit that another had replaced before the next snapshot, although a
 **Cause.** The command read each shard and database as a node does, which ends at the first error. So one blob or catalog block hid all other damage of its shard.
 The check of the history read the layers of snapshots, but not those that records name.
 
-**Fix.** After an error, the command checks each object by itself: the database's layers, or the shard's catalog blocks, layers, blobs and receipt files. The check of the history shares that code,
+**Fix.** After an error, the command checks each object by itself: the database's layers, or the shard's catalog blocks, layers, blob parts and receipt files. The check of the history shares that code,
 and decodes the records of its steps and those after the checkpoint. A `Replace` does not state its page size, so the hash of a layer's first image selects among the eight.
 
 **Tests.** `verify_names_all_damaged_objects_of_a_database_and_of_a_shard` and `verify_finds_missing_packs_that_only_a_record_of_the_history_names`, which both failed before.

@@ -163,7 +163,7 @@ async fn verify_names_all_damaged_objects_of_a_database_and_of_a_shard() {
     fixture.harness.run_command(&revocation).await.expect_success();
     let mut blobs = Vec::new();
     for _ in 0..2 {
-        let sql = "INSERT INTO t VALUES (randomblob(500000))";
+        let sql = "INSERT INTO t VALUES (randomblob(1500000))";
         blobs.extend(list_written_keys(&fixture, "blobs", sql).await);
     }
     fixture.kill_node().await;

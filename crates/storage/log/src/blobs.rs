@@ -72,21 +72,28 @@ pub async fn read_record_bytes(store: &Store, payload: &Payload) -> Result<Bytes
     match payload {
         Payload::Inline(bytes) => Ok(bytes.clone()),
         Payload::Blob(blob) => {
-            // The size of a single part is unknown.
-            let part_size = if blob.part_count > 1 { PART_BYTES } else { PART_BYTES / 4 } as u64;
-            let parts = format_blob_keys(*blob).map(|key| async move {
-                store.pace_download(part_size).await;
-                let key = &key;
-                let read_copy = |Member { store, .. }| async move {
-                    store.read_large_value::<BlobPart>(key, part_size).await.map(|part| part.0)
-                };
-                read_log_object(store, blob.incarnation, key, LogObjectKind::Blob, read_copy).await
-            });
-            Ok(try_join_all(parts).await?.concat().into())
+            Ok(try_join_all(read_blob_parts(store, *blob)).await?.concat().into())
         }
         &Payload::Lost { incarnation, slot, lsn } => {
             let payload = Box::pin(find_restored_payload(store, incarnation, slot, lsn)).await?;
             Box::pin(read_record_bytes(store, &payload)).await
         }
     }
+}
+
+/// Returns the read of each part of `blob`.
+pub fn read_blob_parts(
+    store: &Store,
+    blob: BlobRef,
+) -> impl Iterator<Item = impl Future<Output = Result<Bytes, ObjectError>>> {
+    // The size of a single part is unknown.
+    let part_size = if blob.part_count > 1 { PART_BYTES } else { PART_BYTES / 4 } as u64;
+    format_blob_keys(blob).map(move |key| async move {
+        store.pace_download(part_size).await;
+        let key = &key;
+        let read_copy = |Member { store, .. }| async move {
+            store.read_large_value::<BlobPart>(key, part_size).await.map(|part| part.0)
+        };
+        read_log_object(store, blob.incarnation, key, LogObjectKind::Blob, read_copy).await
+    })
 }

@@ -29,7 +29,7 @@ mod timeline;
 mod uploads;
 
 pub use acknowledged_tail::read_acknowledged_log_tail;
-pub use blobs::{get_max_record_bytes, read_record_bytes};
+pub use blobs::{get_max_record_bytes, read_blob_parts, read_record_bytes};
 pub use confirmation::ConfirmationTicket;
 pub use copied_logs::seal_copied_log;
 pub use history::{

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use flotilla_format::keys::{format_manifest_key, format_pack_key};
 use flotilla_format::{LayerRef, LogEntry, Manifest, PackId, Payload, Record, ShardId};
-use flotilla_log::read_record_bytes;
+use flotilla_log::read_blob_parts;
 use flotilla_pages::PageError;
 use flotilla_store::ObjectError;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -100,9 +101,13 @@ impl<'a> ObjectCheck<'a> {
             Payload::Inline(ref bytes) => bytes.clone(),
             Payload::Blob(blob) => {
                 let store = self.bucket.store.clone();
-                let read =
-                    async move { Ok(read_record_bytes(&store, &Payload::Blob(blob)).await?) };
-                damage.record_result(self.bucket.run_read(read).await)?.unwrap_or_default()
+                let read = async move { Ok(join_all(read_blob_parts(&store, blob)).await) };
+                let mut bytes = Vec::new();
+                for part in self.bucket.run_read(read).await? {
+                    let part = part.map_err(|error| PageError::from(error).into());
+                    bytes.extend_from_slice(&damage.record_result(part)?.unwrap_or_default());
+                }
+                bytes.into()
             }
             // The check of its log names the batch.
             Payload::Lost { .. } => return Ok(damage),
