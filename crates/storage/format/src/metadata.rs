@@ -218,6 +218,9 @@ pub struct Manifest {
     /// The packs that may have pages of a deleted database, each with the Unix time of the first such deletion.
     #[serde(skip)]
     pub packs_to_purge: BTreeMap<PackId, u64>,
+    /// No later record up to `checkpoint` is a `Change::Replace`. `None` if the writer has not tracked that.
+    #[serde(skip)]
+    pub last_replacement: Option<Sequence>,
 }
 
 /// A repair's revocation of the tokens of all databases of a shard, deleted ones included. It stands for the
@@ -234,6 +237,7 @@ const HISTORY_TAG: u32 = 2;
 const TIME_REVERSALS_TAG: u32 = 3;
 const PACKS_TO_PURGE_TAG: u32 = 5;
 const TOKEN_REVOCATION_TAG: u32 = 6;
+const LAST_REPLACEMENT_TAG: u32 = 9;
 
 impl Manifest {
     /// Returns the last record before those of `owner`.
@@ -279,14 +283,21 @@ impl StoredFormat for Manifest {
     }
 
     fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
-        let tags = [HISTORY_TAG, TIME_REVERSALS_TAG, TOKEN_REVOCATION_TAG, PACKS_TO_PURGE_TAG];
-        let (manifest, [history, reversals, revocation, packs]) =
+        let tags = [
+            HISTORY_TAG,
+            TIME_REVERSALS_TAG,
+            TOKEN_REVOCATION_TAG,
+            PACKS_TO_PURGE_TAG,
+            LAST_REPLACEMENT_TAG,
+        ];
+        let (manifest, [history, reversals, revocation, packs, replacement]) =
             decode_payload_with_fields(payload, tags)?;
         let time_reversals = decode_optional_field(reversals)?;
         Ok(Self {
             history: ShardHistory { time_reversals, ..decode_optional_field(history)? },
             token_revocation: decode_optional_field(revocation)?,
             packs_to_purge: decode_optional_field(packs)?,
+            last_replacement: decode_optional_field(replacement)?,
             ..manifest
         })
     }
@@ -297,6 +308,7 @@ impl StoredFormat for Manifest {
             encode_optional_field(TIME_REVERSALS_TAG, &self.history.time_reversals),
             encode_optional_field(TOKEN_REVOCATION_TAG, &self.token_revocation),
             encode_optional_field(PACKS_TO_PURGE_TAG, &self.packs_to_purge),
+            encode_optional_field(LAST_REPLACEMENT_TAG, &self.last_replacement),
         ];
         encode_payload_after(&[], self, fields)
     }

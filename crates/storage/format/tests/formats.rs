@@ -620,6 +620,12 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     check_golden_file("manifest-with-time-reversal", 5, create_manifest_with_time_reversal());
     check_golden_file("manifest-with-purge", 5, create_manifest_with_purge_and_revocation());
     check_golden_file("backup-policy", 5, create_backup_policy());
+    let last_replacement = Some(Sequence(7));
+    check_golden_file(
+        "manifest-with-replacement",
+        5,
+        Manifest { last_replacement, ..create_manifest() },
+    );
     check_golden_file("history-step", 4, step);
     let mut history = LogHistory::default();
     history.0.push_reference(50, 0xbeef);

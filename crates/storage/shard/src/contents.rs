@@ -19,6 +19,8 @@ use crate::receipts::Receipts;
 pub(crate) struct ShardContents {
     /// The last record applied.
     pub sequence: Sequence,
+    /// No later record is a `Change::Replace`.
+    pub last_replacement: Sequence,
     /// Those that are loaded.
     pub databases: BTreeMap<DatabaseName, Database>,
     pub catalog: LoadedCatalog,
@@ -47,6 +49,7 @@ impl ShardContents {
         let databases = databases.collect();
         let mut contents = Self {
             sequence: manifest.checkpoint,
+            last_replacement: manifest.last_replacement.unwrap_or(manifest.checkpoint),
             databases,
             catalog: LoadedCatalog::new(packs, &manifest.catalog),
             usage: UsageTotals::default(),
@@ -202,6 +205,7 @@ impl ShardContents {
                 pack_sizes.into_iter().for_each(|(id, size)| packs.register_pack(id, size));
                 let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
                 packs.retain_until_checkpoint(&layers, sequence);
+                self.last_replacement = sequence;
                 let page_size = database.stored.page_size;
                 database.stored =
                     Version::new(database_id, transaction_id, page_size, page_count, opened_layers);

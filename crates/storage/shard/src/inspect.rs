@@ -45,6 +45,7 @@ pub struct ShardView {
     pub databases: Arc<BTreeMap<DatabaseName, DatabaseView>>,
     shard: ShardId,
     sequence: Sequence,
+    last_replacement: Sequence,
     /// Of the names in `databases`.
     range: NameRange,
 }
@@ -62,8 +63,15 @@ impl ShardView {
             databases: Arc::new(databases.collect()),
             shard: id,
             sequence: contents.sequence,
+            last_replacement: contents.last_replacement,
             range: range.clone(),
         }
+    }
+
+    /// Returns whether only one snapshot and its merges have changed the shard's layers since `earlier`.
+    pub fn is_next_snapshot(&self, earlier: &Self) -> bool {
+        (self.epoch, self.manifest_version) == (earlier.epoch, earlier.manifest_version + 1)
+            && self.last_replacement <= earlier.sequence
     }
 }
 

@@ -310,6 +310,7 @@ impl Shard {
             database.unlogged.push_back(commit);
             self.log_ready_commits(&mut state, &name);
             self.packs.retain_until_checkpoint(&layers, state.contents.sequence);
+            state.contents.last_replacement = state.contents.sequence;
             let database =
                 state.get_database(&name, database_id).expect("it was found under this lock");
             Ok((CommitTicket(lsn_receiver), database.get_view()))

@@ -62,6 +62,7 @@ struct Cut {
     deleted: Vec<DatabaseName>,
     deletions: Vec<DeletionEvent>,
     time_reversals: TimeReversals,
+    last_replacement: Sequence,
     receipts: ReceiptCut,
     /// `databases` have theirs too.
     usage: UsageTotals,
@@ -334,6 +335,7 @@ impl Shard {
             deleted: contents.catalog.deleted.iter().cloned().collect(),
             deletions: contents.deletions.clone(),
             time_reversals: contents.time_reversals.clone(),
+            last_replacement: contents.last_replacement,
             sequence: contents.sequence,
             receipts: contents.receipts.take_cut(&self.context),
             last_lsn: state.positions.last_lsn,
@@ -418,6 +420,7 @@ fn describe_cut(cut: &Cut, all_layers: &[Layers], catalog: &Catalog) -> Manifest
     cut.databases.iter().for_each(|database| drop(usage.0.remove(&database.metadata.id)));
     Manifest {
         checkpoint: cut.sequence,
+        last_replacement: Some(cut.last_replacement),
         usage,
         databases: databases.collect(),
         catalog,

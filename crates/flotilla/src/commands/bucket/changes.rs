@@ -1,6 +1,7 @@
 //! Follows a database through the manifests of its shard, and collects the pages that may have changed.
 //!
-//! Page hashes are not compared, since tenants can make them collide. A page is unchanged if no new layer has it.
+//! Page hashes are not compared, since tenants can make them collide. A page is unchanged if no new layer has it,
+//! or only a layer that a merge has written.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -75,10 +76,10 @@ impl<'a> ChangeTracker<'a> {
         );
         let has_same_epoch = view.epoch == state.view.epoch;
         if !(has_same_epoch && new.transaction_id == old.transaction_id) {
-            let mut layers = list_changing_layers(&old, &new);
-            if !has_same_epoch {
+            let mut layers = list_changing_layers(&old, &new, view.is_next_snapshot(&state.view));
+            if !has_same_epoch || new.transaction_id < old.transaction_id {
                 // A takeover or a repair may have discarded a large commit, which uncovers older layers.
-                layers.extend(list_changing_layers(&new, &old));
+                layers.extend(list_changing_layers(&new, &old, false));
             }
             let mut layer_pages = stream::iter(layers)
                 .map(|layer| self.list_layer_pages(layer, new.page_size))
@@ -109,11 +110,15 @@ impl<'a> ChangeTracker<'a> {
     }
 }
 
-/// Returns the layers of `new` that may hold changes since `old`.
-fn list_changing_layers(old: &Version, new: &Version) -> Vec<LayerRef> {
+/// Returns the layers of `new` that may hold changes since `old`. `is_next` says that only one snapshot lies between
+/// them, and no large commit or restore. A snapshot adds at most one layer of changes to a region, as its newest, and merges change no page.
+fn list_changing_layers(old: &Version, new: &Version, is_next: bool) -> Vec<LayerRef> {
     let get_position = |layer: &LayerRef| (layer.pack, layer.offset);
     let known: BTreeSet<_> =
         old.layers.iter().map(|layer| get_position(&layer.reference)).collect();
-    let references = new.layers.iter().map(|layer| layer.reference);
+    let regions =
+        new.layers.chunk_by(|first, second| first.reference.region == second.reference.region);
+    let candidates = regions.flat_map(|layers| if is_next { &layers[..1] } else { layers });
+    let references = candidates.map(|layer| layer.reference);
     references.filter(|layer| !known.contains(&get_position(layer))).collect()
 }
