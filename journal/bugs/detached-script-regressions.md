@@ -19,3 +19,13 @@ Its cost: if the response to the first script is lost and Python runs the same t
 **A third tester** lost the response to the second script after a failed `COMMIT`, and Python hid the third one's `BATON_REUSED`. A script that omits its `close` now ends its stream, as that request would.
 `script_runs_after_the_response_to_the_second_one_was_lost` failed before. The same error after the lost response of a successful `COMMIT` is open, as in 0.3.0, since a used baton must run nothing:
 `script_runs_after_the_response_to_a_commit_was_lost`.
+
+## After 0.5.0: half of a script's transaction was committed
+
+- **Found by** an independent model tester of the restored fix, before its release.
+- **How it showed.** After a `COMMIT` that a constraint had failed, one script began a transaction and a second one continued it. Only the second was committed, even after `rollback()`.
+- **Cause.** The first script's transaction was rolled back to restore the old abort, with its record of a failed `COMMIT`, so the second script ran outside any transaction.
+- **Fix.** A transaction that the script leaves replaces the old abort, as after `execute("BEGIN")`.
+- **Twins.** The record passed to a later transaction that the same request had begun and aborted. A script's leading `ROLLBACK` failed, and hid its `BEGIN`. A failed script was rolled back although a `BEGIN` followed its last `COMMIT`.
+- **Tests.** `transaction_that_a_script_begins_after_a_failed_commit_stays_open` and `script_never_autocommits_after_the_abort_of_a_transaction_that_followed_a_commit` failed before.
+- **Cost.** If a repair script has its own `BEGIN`, the next `commit()` succeeds and commits only that script.

@@ -46,14 +46,15 @@ impl Job {
         }
     }
 
-    /// Returns the response's `baton`, whose transaction `is_aborted` or not, with its `AbortMark`.
-    pub fn record_failed_commit(&self, mut baton: Baton, is_aborted: bool) -> Baton {
+    /// Returns the `baton` of an aborted transaction with its `AbortMark`. Unless that transaction `is_initial`, this
+    /// request has begun it, so an earlier COMMIT was not its own.
+    pub fn record_failed_commit(&self, mut baton: Baton, is_initial: bool) -> Baton {
         let has_failed_commit = || {
             self.plan.starts_with(StatementKind::Commit) || self.has_mark(AbortMark::FailedCommit)
         };
-        if is_aborted && self.options.client.hides_script_errors && has_failed_commit() {
+        if is_initial && self.options.client.hides_script_errors && has_failed_commit() {
             baton.set_mark(AbortMark::FailedCommit);
-        } else if is_aborted && self.has_mark(AbortMark::LostBaton) {
+        } else if self.has_mark(AbortMark::LostBaton) {
             baton.set_mark(AbortMark::LostBaton);
         }
         baton

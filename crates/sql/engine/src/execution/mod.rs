@@ -60,6 +60,8 @@ struct Execution<'a> {
     last_error: Option<Error>,
     /// The kind of the statement that began the stream's latest transaction, if it is of this request.
     begin_kind: Option<sql::StatementKind>,
+    /// Whether the stream's transaction, if it has one, is that of an earlier request.
+    has_initial_transaction: bool,
     setup: PendingSetup,
     client: ClientTraits,
     /// Whether the request's URL carries a transaction.
@@ -191,6 +193,7 @@ impl<'a> Execution<'a> {
             is_cancelled: false,
             last_error: None,
             begin_kind: None,
+            has_initial_transaction: true,
             setup: PendingSetup::default(),
             client,
             has_url_transaction: session.has_transaction,
@@ -522,7 +525,10 @@ impl<'a> Execution<'a> {
             has_temporary_objects: self.stream.has_temporary_objects,
             session: self.stream.session,
         };
-        job.record_failed_commit(baton, self.stream.get_abort_error().is_some())
+        match self.stream.get_abort_error() {
+            Some(_) => job.record_failed_commit(baton, self.has_initial_transaction),
+            None => baton,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Scripts, whose application does not learn at which statement they have stopped
 //! (journal/bugs/failed-script-left-its-transaction-open.md, journal/bugs/script-after-failed-commit.md).
 
-use flotilla_hrana::{BatchStep, StreamRequest};
+use flotilla_hrana::{BatchStep, SqlSource, StreamRequest};
 
 use super::Execution;
 use super::failure::{Failure, separate_failure};
@@ -38,6 +38,7 @@ impl Execution<'_> {
         self.client.hides_script_errors
             && self.job.has_mark(AbortMark::FailedCommit)
             && self.stream.get_abort_error().is_some()
+            && !self.job.plan.starts_with_rollback()
             && matches!(self.requests, [StreamRequest::Batch(_), StreamRequest::GetAutocommit])
             && steps.iter().all(|step| !step.statement.returns_rows)
     }
@@ -47,15 +48,28 @@ impl Execution<'_> {
         let transaction = std::mem::replace(&mut self.stream.transaction, Transaction::None);
         self.run_batch(steps)?;
         // Outside a transaction, the client sends `close` with a script that ends its own.
-        if self.last_error.is_some() && find_last_transaction_end(steps, false).is_some() {
+        if self.last_error.is_some() && ends_last_transaction(steps) {
             self.roll_back_connection()?;
             self.stream.transaction = Transaction::None;
         }
-        // After a constraint, the script may be a repair. The COMMIT that follows it must not succeed.
-        if matches!(&transaction, Transaction::Aborted(abort) if abort.error.code == ABORTED_CODE) {
-            self.roll_back_connection()?;
+        // After a constraint, the script may be a repair. The COMMIT that follows it must not succeed, unless it
+        // belongs to a transaction that the script has begun.
+        if self.stream.is_autocommit()
+            && matches!(&transaction, Transaction::Aborted(abort) if abort.error.code == ABORTED_CODE)
+        {
             self.stream.transaction = transaction;
+            self.has_initial_transaction = true;
         }
         Ok(())
     }
+}
+
+/// Returns whether `steps` have a COMMIT or a ROLLBACK that no BEGIN follows.
+fn ends_last_transaction(steps: &[BatchStep]) -> bool {
+    let is_begin = |step: &BatchStep| match &step.statement.sql {
+        SqlSource::Text(text) => StatementKind::classify(text).is_begin(),
+        SqlSource::Stored(_) => false,
+    };
+    find_last_transaction_end(steps, false)
+        .is_some_and(|index| !steps[index..].iter().any(is_begin))
 }

@@ -58,6 +58,7 @@ impl Execution<'_> {
             }
             self.stream.transaction = Transaction::None;
         }
+        self.has_initial_transaction &= !self.stream.is_autocommit();
         let result = self.run_and_track(StatementCall { sql, kind, request });
         if let Some(code) = result.as_ref().err().and_then(Failure::get_statement_code) {
             self.output.work.record_error(code);

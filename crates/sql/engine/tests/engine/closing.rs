@@ -144,6 +144,55 @@ fn script_runs_after_a_failed_commit_if_its_client_would_hide_the_error() {
     }
 }
 
+/// Returns a client that hides the errors of scripts, after a COMMIT that a constraint or a takeover has failed.
+fn fail_commit(has_takeover: bool) -> Client {
+    let mut client = begin_with_orphan();
+    client.options.client.hides_script_errors = true;
+    if has_takeover {
+        client.simulate_takeover();
+    }
+    send_script(&mut client, &["COMMIT"]);
+    client
+}
+
+#[test]
+fn transaction_that_a_script_begins_after_a_failed_commit_stays_open() {
+    for has_takeover in [false, true] {
+        for (script, end, expected_count) in [
+            (&["BEGIN", INSERT][..], "COMMIT", "2"),
+            (&["BEGIN", INSERT], "ROLLBACK", "0"),
+            (&["SAVEPOINT point", INSERT], "COMMIT", "2"),
+            (&["ROLLBACK", "BEGIN", INSERT], "COMMIT", "2"),
+            (&["BEGIN", "COMMIT", "BEGIN", INSERT, "DELETE FROM missing"], "COMMIT", "2"),
+        ] {
+            let mut client = fail_commit(has_takeover);
+            send_script(&mut client, script);
+            send_script(&mut client, &[INSERT]);
+            assert_eq!(client.open_stream().execute(COUNT), "0", "{script:?}");
+            send_script(&mut client, &[end]);
+            assert_eq!(client.open_stream().execute(COUNT), expected_count, "{script:?}");
+        }
+    }
+}
+
+#[test]
+fn script_never_autocommits_after_the_abort_of_a_transaction_that_followed_a_commit() {
+    const CONFLICT: &str = "INSERT OR ROLLBACK INTO parent VALUES (1), (1)";
+    let mut repaired_client = begin_with_orphan();
+    repaired_client.options.client.hides_script_errors = true;
+    repaired_client.execute("DELETE FROM child");
+    for (mut client, script, expected_count) in [
+        (fail_commit(false), &["BEGIN", INSERT, CONFLICT][..], "0"),
+        (fail_commit(true), &["BEGIN", INSERT, CONFLICT], "0"),
+        (fail_commit(false), &["ROLLBACK", "BEGIN", INSERT, CONFLICT], "0"),
+        (repaired_client, &["COMMIT", "BEGIN", INSERT, CONFLICT], "1"),
+    ] {
+        send_script(&mut client, script);
+        send_script(&mut client, &[INSERT]);
+        assert_eq!(client.open_stream().execute(COUNT), expected_count, "{script:?}");
+    }
+}
+
 #[test]
 fn failed_sequence_aborts_a_transaction_that_it_has_begun_or_would_have_committed() {
     for (earlier_statements, script, is_aborted) in [
