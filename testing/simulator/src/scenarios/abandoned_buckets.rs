@@ -70,11 +70,13 @@ pub async fn run_bucket_added_again_by_earlier_release() -> Result<(), Failure> 
         registry.abandoned_ids.push(registry.current[0].id);
         cluster.store.replace_object(LOG_BUCKETS_KEY, Some(registry.encode()));
         cluster.start_machines(2).await?;
-        // The nodes open the logs of the first bucket, and one of them starts a new log afterwards.
+        // The nodes open the logs of the first bucket, and start new logs afterwards.
         sleep(Duration::from_secs(60)).await;
-        let owner = cluster.find_owner(0)?;
-        crate::faults::seal_from_outside(cluster, owner.incarnation).await;
-        sleep(Duration::from_secs(10)).await;
+        for incarnation in cluster.list_incarnations().into_iter().flatten() {
+            crate::faults::seal_from_outside(cluster, incarnation).await;
+            sleep(Duration::from_secs(10)).await;
+        }
+        cluster.start_machines(2).await?;
         let outage = cluster.intercept_store(Phase::Request, Effect::Fail, |r| r.bucket == Some(3));
         let writes = (0..4).map(|database| {
             let write = cluster.run_operation(Target::Any, OperationKind::Write, database);
