@@ -44,6 +44,10 @@ impl DatabaseCopy {
 impl Cluster {
     /// Starts to export a database of the workload, slowly, and to import the file as `name`.
     pub fn start_copy(self: &Rc<Self>, name: String) {
+        // An earlier fault phase may have used the name.
+        if self.copies.borrow().iter().any(|copy| copy.name == name) {
+            return;
+        }
         let cluster = self.clone();
         self.add_pending_operations(start_task(async move {
             let copy = cluster.copy_database(name).await;

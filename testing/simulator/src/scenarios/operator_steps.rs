@@ -19,6 +19,7 @@ pub async fn run_random_operator_steps() -> Result<(), Failure> {
     let cluster = start_random_cluster(config).await?;
     join(run_fault_phase(&cluster, true, &[]), run_node_on_copy(&cluster)).await.1?;
     replace_abandoned_buckets(&cluster).await?;
+    cluster.wait_for_pending_operations().await;
     run_fault_phase(&cluster, true, &[]).await;
     cluster.verify().await
 }
