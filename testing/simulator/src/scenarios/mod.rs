@@ -116,6 +116,8 @@ pub enum Scenario {
     ReportOfReplacedOwner,
     /// Commits go on in the log buckets after the loss of the main bucket.
     ArchiveWithoutMainBucket,
+    /// The same, just after a takeover with more unarchived records than a claim buffers. It fails.
+    MainBucketLossAfterLargeTakeover,
     /// A recovery brings back a database whose name another one has had.
     RecoveryOfReusedName,
     /// A recovery to a time after a clock that was ahead has been corrected.
@@ -685,8 +687,11 @@ impl Scenario {
             Self::ReportOfReplacedOwner => {
                 history::archive_gaps::run_report_of_replaced_owner().await
             }
+            Self::MainBucketLossAfterLargeTakeover => {
+                history::archive_gaps::run_archive_without_main_bucket(true).await
+            }
             Self::ArchiveWithoutMainBucket => {
-                history::archive_gaps::run_archive_without_main_bucket().await
+                history::archive_gaps::run_archive_without_main_bucket(false).await
             }
             Self::RecoveryOfReusedName => {
                 history::archive_gaps::run_recovery_of_reused_name().await

@@ -149,6 +149,12 @@ fn archive_gets_commits_after_the_loss_of_the_main_bucket() {
 }
 
 #[test]
+#[should_panic(expected = "after a takeover after a burst, the report is")]
+fn archive_gets_commits_after_a_large_takeover_and_the_loss_of_the_main_bucket() {
+    assert_seeds_pass(Scenario::MainBucketLossAfterLargeTakeover, 3);
+}
+
+#[test]
 fn recovery_revokes_the_issuer_tokens_of_a_reused_name() {
     assert_seeds_pass(Scenario::RecoveryOfReusedName, 12);
 }

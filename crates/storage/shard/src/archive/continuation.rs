@@ -101,10 +101,8 @@ impl Archiver {
             state.record_gap();
             return Ok(Continuation { sequence: checkpoint, repeated_record: None });
         }
-        // The repeat must add no read of the main bucket, but a repair needs a chunk even without a new record.
-        let is_idle =
-            continuation.sequence == shard.claimed.last_sequence && shard.claimed.loss.is_none();
-        if !is_first_check || is_idle || continuation.sequence == shard.claimed.checkpoint {
+        // The claim has not replayed the record of its checkpoint, which only the history has.
+        if !is_first_check || continuation.sequence == shard.claimed.checkpoint {
             continuation.repeated_record = None;
         }
         if let Some((sequence, _)) = continuation.repeated_record {

@@ -115,8 +115,8 @@ pub async fn run_report_of_replaced_owner() -> Result<(), Failure> {
 }
 
 /// With one or three log buckets, commits go on after the loss of the main bucket. It may follow a large commit, a
-/// restore, a move or a takeover at once.
-pub async fn run_archive_without_main_bucket() -> Result<(), Failure> {
+/// restore, a move or a takeover at once. With `has_burst`, the takeover has 5 MB of unarchived records.
+pub async fn run_archive_without_main_bucket(has_burst: bool) -> Result<(), Failure> {
     let mut config = configure_cluster(3, 2);
     config.log_bucket_numbers = Some((0..random::choose_item(&[1, 3])).collect());
     config.node.snapshot_period = Duration::from_secs(random::choose_item(&[2, 40]));
@@ -128,12 +128,21 @@ pub async fn run_archive_without_main_bucket() -> Result<(), Failure> {
         try_join_all(timelines.iter().map(|timeline| timeline.write_rows(&script))).await
     };
     let event = random::choose_item(&["large commit", "restore", "move", "takeover"]);
+    let event = if has_burst { "takeover after a burst" } else { event };
     let (owner, has_restore) = (cluster.find_owner(0)?.machine, event == "restore");
     write_rows(if event == "large commit" { 100_000 } else { 10 }).await?;
     match event {
         "restore" => replace_pages(&timelines[0]).await?,
         "move" => owner.shut_down().await,
         "takeover" => owner.kill(),
+        "takeover after a burst" => {
+            let chunks = hold_uploads(cluster, "records/");
+            for _ in 0..100 {
+                write_rows(50_000).await?;
+            }
+            owner.kill();
+            chunks.discard_messages();
+        }
         _ => {}
     }
     // It also loads all pages into the caches of the new owners.
