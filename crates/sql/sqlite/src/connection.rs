@@ -548,7 +548,7 @@ impl Connection {
         Err(cause.unwrap_or_else(|| Error::new(code, message.to_string_lossy())))
     }
 
-    fn run_in_mode<T>(&self, mode: Mode, function: impl FnOnce() -> T) -> T {
+    pub(crate) fn run_in_mode<T>(&self, mode: Mode, function: impl FnOnce() -> T) -> T {
         let previous_mode = std::mem::replace(&mut self.context.authorizer.borrow_mut().mode, mode);
         let output = function();
         self.context.authorizer.borrow_mut().mode = previous_mode;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rusqlite::config::DbConfig;
 use rusqlite::types::Value;
 
+use crate::authorizer::Mode;
 use crate::dropped_parents::DroppedParent;
 use crate::lexer::{Lexer, quote_identifier};
 use crate::meter::Charge;
@@ -227,7 +228,8 @@ impl Connection {
     /// Until the open transaction ends, treats each foreign key as deferred and without an action.
     pub fn replace_foreign_key_actions(&self) -> Result<(), Error> {
         self.context.restrict_reuse(Reuse::Never);
-        self.query("PRAGMA defer_foreign_keys = ON", &[])?;
+        // SQLite resets it with the transaction, so the stream need not keep its connection.
+        self.run_in_mode(Mode::Privileged, || self.query("PRAGMA defer_foreign_keys = ON", &[]))?;
         self.context.with_state(|state| state.omits_foreign_key_actions = 1);
         self.statements.borrow_mut().clear();
         Ok(())

@@ -1,5 +1,6 @@
 //! A push of Turso's sync client, with the statements that version 0.7.1 sends, has its whole effect or none.
 
+use flotilla_engine::EngineConfig;
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -165,4 +166,15 @@ fn retry_that_has_read_its_progress_before_the_first_request_committed_has_no_ef
     client.send(read_progress);
     assert_eq!(send_push(&client, 5, &[insert(3)]), None);
     assert_eq!(client.execute("SELECT value FROM tags"), "1;2;3;3");
+}
+
+#[test]
+fn push_whose_stream_stays_open_keeps_no_connection() {
+    let config = EngineConfig { max_streams_per_database: 2, ..Default::default() };
+    let mut client = create_client(config);
+    for change_id in 1..=3 {
+        assert_eq!(send_push(&client, change_id, &[]), None);
+        client.execute("DELETE FROM turso_sync_last_change_id");
+    }
+    client.execute_all(&["BEGIN", "SELECT count(*) FROM turso_sync_last_change_id"]);
 }
