@@ -235,17 +235,22 @@ impl Connection {
         Ok(())
     }
 
+    /// Lets later statements run foreign key actions again. The keys stay deferred.
+    pub fn restore_foreign_key_actions(&self) {
+        if self.context.with_state(|state| std::mem::take(&mut state.omits_foreign_key_actions))
+            != 0
+        {
+            self.statements.borrow_mut().clear();
+        }
+    }
+
     /// Call it before each statement. It discards what an ended transaction has left, including its `SUSPEND`.
     pub(crate) fn reset_foreign_key_state(&self) -> Result<(), Error> {
         if !self.is_autocommit() {
             return Ok(());
         }
         self.renames.take();
-        if self.context.with_state(|state| std::mem::take(&mut state.omits_foreign_key_actions))
-            != 0
-        {
-            self.statements.borrow_mut().clear();
-        }
+        self.restore_foreign_key_actions();
         self.dropped_parents.borrow_mut().retain(DroppedParent::is_committed);
         let initial_foreign_keys = self.context.with_state(|state| {
             (state.has_skipped_foreign_keys, state.has_kept_violations) = (0, 0);

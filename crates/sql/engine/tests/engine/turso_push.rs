@@ -74,7 +74,18 @@ fn push_that_fails_or_would_differ_from_the_replica_has_no_effect() {
             ],
             "a copy",
         ),
-        (vec![(DELETE_USER, json!([1]))], "child rows"),
+        (
+            vec![(r#"INSERT INTO "orders"("id", "user_id") VALUES (?,?)"#, json!([3, 7]))],
+            "child rows",
+        ),
+        (
+            vec![
+                ("CREATE TABLE IF NOT EXISTS notes (user_id REFERENCES users)", none()),
+                (r#"INSERT INTO "notes"("user_id") VALUES (?)"#, json!([1])),
+                (DELETE_USER, json!([1])),
+            ],
+            "child rows",
+        ),
         (vec![(r#"DELETE FROM "tags" WHERE rowid = ?"#, json!([1]))], "PRIMARY KEY"),
         (
             vec![(r#"UPDATE "tags" SET "value" = ? WHERE "rowid" = ?"#, json!([2, 1]))],
@@ -99,7 +110,7 @@ fn push_that_fails_or_would_differ_from_the_replica_has_no_effect() {
 }
 
 #[test]
-fn push_runs_no_foreign_key_action_and_later_requests_do() {
+fn push_keeps_the_children_of_a_replaced_parent_and_later_requests_cascade() {
     let mut client = create_shop();
     let delete_user = |client: &mut Client| {
         let statement = json!({"sql": DELETE_USER, "args": [convert_argument(&json!(1))]});
@@ -109,7 +120,8 @@ fn push_runs_no_foreign_key_action_and_later_requests_do() {
         client.execute("ROLLBACK");
     };
     delete_user(&mut client);
-    let replacement = [(DELETE_USER, json!([1])), (INSERT_USER, json!([1, "b", "y"]))];
+    let delete_in_version_8 = r#"DELETE FROM "users" WHERE "id" IS ?"#;
+    let replacement = [(delete_in_version_8, json!([1])), (INSERT_USER, json!([1, "b", "y"]))];
     assert_eq!(send_push(&client, 1, &replacement), None);
     assert_eq!(client.execute("SELECT name FROM users, orders"), "b;b");
     delete_user(&mut client);
@@ -177,4 +189,50 @@ fn push_whose_stream_stays_open_keeps_no_connection() {
         client.execute("DELETE FROM turso_sync_last_change_id");
     }
     client.execute_all(&["BEGIN", "SELECT count(*) FROM turso_sync_last_change_id"]);
+}
+
+const ORDER_IDS: &str = "SELECT id FROM orders";
+
+#[test]
+fn push_that_reuses_a_parent_key_is_refused_while_its_children_may_be_lost_changes() {
+    let mut client = create_shop();
+    let mut changes = vec![(DELETE_USER, json!([1])), (INSERT_USER, json!([1, "b", "y"]))];
+    changes.push((r#"INSERT INTO "orders"("id", "user_id") VALUES (?,?)"#, json!([3, 1])));
+    for id in [1, 2] {
+        assert!(send_push(&client, 9, &changes).unwrap_or_default().contains("reused a key"));
+        assert_eq!(client.execute("SELECT name FROM users"), "a");
+        changes.push((r#"UPDATE "orders" SET "user_id" = ? WHERE "id" = ?"#, json!([1, id])));
+    }
+    assert_eq!(send_push(&client, 9, &changes), None);
+    assert_eq!(client.execute(ORDER_IDS), "1;2;3");
+
+    client.execute("INSERT INTO orders SELECT value, 1 FROM generate_series(4, 100)");
+    assert_eq!(send_push(&client, 11, &changes[..2]), None);
+    assert_eq!(client.execute("SELECT count(*) FROM orders"), "100");
+}
+
+#[test]
+fn push_runs_the_actions_of_parent_keys_that_stay_absent() {
+    let mut client = create_shop();
+    client.execute_all(&[
+        "CREATE TABLE lines (order_id REFERENCES Orders (ID) ON DELETE CASCADE)",
+        "CREATE TABLE notes (
+            author REFERENCES users ON DELETE SET NULL,
+            editor DEFAULT 2 REFERENCES users ON DELETE SET DEFAULT,
+            name REFERENCES users (name) ON UPDATE CASCADE ON DELETE CASCADE)",
+        "INSERT INTO users VALUES (2, 'b', 'x')",
+        "INSERT INTO orders VALUES (3, 2)",
+        "INSERT INTO lines VALUES (1), (2), (3)",
+        "INSERT INTO notes VALUES (1, 1, 'b')",
+    ]);
+    let rename = |name| (r#"UPDATE "users" SET "name" = ? WHERE "id" = ?"#, json!([name, 2]));
+    let delete_order = (r#"DELETE FROM "orders" WHERE "id" = ?"#, json!([2]));
+    let changes = [(DELETE_USER, json!([1])), delete_order, rename("c"), rename("d"), rename("d")];
+    assert_eq!(send_push(&client, 9, &changes), None);
+    assert_eq!(client.execute("SELECT * FROM orders, lines"), "3,2,3");
+    assert_eq!(client.execute("SELECT author IS NULL, editor, name FROM notes"), "1,2,d");
+
+    let changes = [(DELETE_USER, json!([2])), ("DROP TABLE notes", json!([]))];
+    assert_eq!(send_push(&client, 19, &changes), None);
+    assert_eq!(client.execute(ORDER_IDS), "");
 }

@@ -2,6 +2,7 @@
 //!
 //! The client sends its changed rows as one batch, whose steps depend only on an open transaction.
 
+mod foreign_keys;
 mod progress;
 mod row_change;
 
@@ -11,6 +12,7 @@ use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, Value as Argument};
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
 use flotilla_sqlite::{Connection, Value};
 
+use self::foreign_keys::ForeignKeyActions;
 pub(crate) use self::progress::UnreadPushes;
 use self::progress::find_reading_client;
 use self::row_change::RowChange;
@@ -30,6 +32,7 @@ pub(super) struct TursoPush<'a> {
     tables: BTreeMap<String, TableUse>,
     /// The new tables without a primary key, in lower case.
     possible_copies: BTreeSet<String>,
+    actions: ForeignKeyActions,
     /// The first failure, which each later step repeats.
     error: Option<Error>,
 }
@@ -50,6 +53,7 @@ impl<'a> TursoPush<'a> {
             steps,
             tables: BTreeMap::new(),
             possible_copies: BTreeSet::new(),
+            actions: ForeignKeyActions::default(),
             error: None,
         })
     }
@@ -134,6 +138,7 @@ impl<'a> TursoPush<'a> {
     /// The client names the values of each row by their indexes in the replica's latest schema.
     fn check_schema_change(&mut self, connection: &Connection) -> Result<(), Failure> {
         check_triggers(connection)?;
+        self.actions.invalidate_schema();
         for (name, table) in &mut self.tables {
             let columns = list_columns(connection, name)?;
             if !columns.is_empty()
@@ -193,16 +198,25 @@ impl Execution<'_> {
             self.with_connection(StatementKind::Query, |connection, _| {
                 pushes.check_and_record_push(volume_id, connection, push.steps)?;
                 check_triggers(connection)?;
-                // The push has the rows that the replica's actions have changed, in any order.
+                // A later step may insert a deleted parent again, so the actions wait for the end of the push.
                 Ok(connection.replace_foreign_key_actions()?)
             })?;
         }
         if index + 1 == push.steps.len() {
             push.check_rowids()?;
+            self.with_connection(StatementKind::Query, |connection, _| {
+                push.actions.complete_actions(connection, push.steps)
+            })?;
+        }
+        let sql = get_text(statement);
+        let change = RowChange::parse(sql);
+        if let Some(change) = change.as_ref().filter(|change| !change.key.is_empty()) {
+            self.with_connection(StatementKind::Query, |connection, _| {
+                push.actions.record_removals(connection, index, change, &statement.arguments)
+            })?;
         }
         self.execute(statement)?;
-        let sql = get_text(statement);
-        match RowChange::parse(sql) {
+        match change {
             Some(change) => self.with_connection(StatementKind::Query, |connection, _| {
                 push.check_row_change(connection, &change, &statement.arguments)
             }),
@@ -251,7 +265,7 @@ fn is_alteration(sql: &str) -> bool {
 
 fn add_remedy(error: Error) -> Error {
     let remedy = match error.message.starts_with("FOREIGN KEY") {
-        true => "It runs no foreign key action, so pull, and correct the child rows in the replica",
+        true => "Correct the child rows in the replica or on the server, and push again",
         false => {
             "If a retry fails too, remove the cause, or save the replica's writes and delete its files"
         }
