@@ -236,3 +236,28 @@ fn push_runs_the_actions_of_parent_keys_that_stay_absent() {
     assert_eq!(send_push(&client, 19, &changes), None);
     assert_eq!(client.execute(ORDER_IDS), "");
 }
+
+#[test]
+fn push_may_drop_a_table_of_which_no_other_is_a_copy() {
+    let mut client = create_shop();
+    client.execute_all(&["CREATE TABLE empty (id)", "CREATE TABLE older (id, value, time)"]);
+    let statements = [
+        "CREATE TABLE IF NOT EXISTS log (message TEXT)",
+        "CREATE TABLE IF NOT EXISTS next (id)",
+        "CREATE TABLE IF NOT EXISTS strict (code NOT NULL, value)",
+        "DROP table codes",
+        "DROP table empty",
+    ];
+    assert_eq!(send_push(&client, 9, &statements.map(|sql| (sql, json!([])))), None);
+}
+
+#[test]
+fn push_may_not_drop_a_table_whose_copy_an_earlier_batch_has_created() {
+    let mut client = create_shop();
+    let create_copy = ("CREATE TABLE IF NOT EXISTS copy (code TEXT, value);", json!([]));
+    assert_eq!(send_push(&client, 1, &[create_copy]), None);
+    let drop_original = [("DROP table codes", json!([]))];
+    assert!(send_push(&client, 3, &drop_original).unwrap_or_default().contains("a copy"));
+    client.execute("INSERT INTO copy SELECT * FROM codes");
+    assert_eq!(send_push(&client, 3, &drop_original), None);
+}

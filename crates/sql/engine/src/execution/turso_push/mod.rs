@@ -5,8 +5,9 @@
 mod foreign_keys;
 mod progress;
 mod row_change;
+mod table_copies;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, Value as Argument};
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
@@ -16,6 +17,7 @@ use self::foreign_keys::ForeignKeyActions;
 pub(crate) use self::progress::UnreadPushes;
 use self::progress::find_reading_client;
 use self::row_change::RowChange;
+use self::table_copies::NewTables;
 use super::Execution;
 use super::continuity::create_refusal;
 use super::failure::{Failure, separate_failure};
@@ -30,8 +32,7 @@ pub(super) struct TursoPush<'a> {
     steps: &'a [BatchStep],
     /// The existing tables whose rows the push has changed.
     tables: BTreeMap<String, TableUse>,
-    /// The new tables without a primary key, in lower case.
-    possible_copies: BTreeSet<String>,
+    new_tables: NewTables,
     actions: ForeignKeyActions,
     /// The first failure, which each later step repeats.
     error: Option<Error>,
@@ -52,7 +53,7 @@ impl<'a> TursoPush<'a> {
         (is_push || find_reading_client(steps).is_some()).then(|| Self {
             steps,
             tables: BTreeMap::new(),
-            possible_copies: BTreeSet::new(),
+            new_tables: NewTables::default(),
             actions: ForeignKeyActions::default(),
             error: None,
         })
@@ -108,29 +109,6 @@ impl<'a> TursoPush<'a> {
             let unused_columns = &table.columns[table.used_column_count..];
             let index = unused_columns.iter().position(|name| name.eq_ignore_ascii_case(column));
             table.used_column_count += index.map_or(0, |index| index + 1);
-        }
-        Ok(())
-    }
-
-    /// The client sends neither the rows of CREATE TABLE AS nor a RENAME, so of such a rebuild only the DROP would remain.
-    fn check_table_copy(&mut self, sql: &str) -> Result<(), Failure> {
-        let mut lexer = Lexer::new(sql);
-        let is_drop = lexer.next().is_some_and(|verb| verb.is("DROP"));
-        if is_alteration(sql) || !lexer.accept(&["TABLE"]) {
-            return Ok(());
-        }
-        while lexer.accept(&["IF", "NOT", "EXISTS"]) {}
-        let Some((_, name)) = lexer.parse_qualified_name() else { return Ok(()) };
-        let name = name.get_name().to_ascii_lowercase();
-        if !is_drop {
-            self.possible_copies.extend((!lexer.any(|token| token.is("PRIMARY"))).then_some(name));
-        } else if !self.possible_copies.remove(&name)
-            && let Some(copy) = self.possible_copies.first()
-        {
-            return refuse_push(format!(
-                "table {copy:?} may be a copy of the dropped table {name:?}, whose rows the client does \
-                 not send; rebuild a table on the server"
-            ));
         }
         Ok(())
     }
@@ -210,9 +188,14 @@ impl Execution<'_> {
         }
         let sql = get_text(statement);
         let change = RowChange::parse(sql);
+        let is_schema_change = Lexer::new(sql).accept(&["CREATE", "ALTER", "DROP"]);
         if let Some(change) = change.as_ref().filter(|change| !change.key.is_empty()) {
             self.with_connection(StatementKind::Query, |connection, _| {
                 push.actions.record_removals(connection, index, change, &statement.arguments)
+            })?;
+        } else if is_schema_change {
+            self.with_connection(StatementKind::Query, |connection, _| {
+                push.new_tables.check_schema_change(connection, sql)
             })?;
         }
         self.execute(statement)?;
@@ -220,12 +203,10 @@ impl Execution<'_> {
             Some(change) => self.with_connection(StatementKind::Query, |connection, _| {
                 push.check_row_change(connection, &change, &statement.arguments)
             }),
-            None if Lexer::new(sql).accept(&["CREATE", "ALTER", "DROP"]) => {
-                self.with_connection(StatementKind::Query, |connection, _| {
-                    push.check_table_copy(sql)?;
+            None if is_schema_change => self
+                .with_connection(StatementKind::Query, |connection, _| {
                     push.check_schema_change(connection)
-                })
-            }
+                }),
             None => Ok(()),
         }
     }
