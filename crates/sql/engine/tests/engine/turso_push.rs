@@ -261,3 +261,14 @@ fn push_may_not_drop_a_table_whose_copy_an_earlier_batch_has_created() {
     client.execute("INSERT INTO copy SELECT * FROM codes");
     assert_eq!(send_push(&client, 3, &drop_original), None);
 }
+
+#[test]
+fn push_may_have_equal_batches() {
+    let mut client = create_shop();
+    let batch = vec![(r#"INSERT INTO "tags"("value") VALUES (?)"#, json!([2])); 2];
+    for change_id in [3, 7, 9] {
+        assert_eq!(send_push(&client, change_id, &batch), None);
+    }
+    assert!(send_push(&client, 10, &batch).unwrap().contains("an earlier request"));
+    assert_eq!(client.execute("SELECT count(*) FROM tags WHERE value = 2"), "6");
+}

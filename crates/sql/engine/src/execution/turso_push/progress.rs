@@ -62,7 +62,13 @@ impl UnreadPushes {
             stored >= progress
                 || summary.is_some_and(|summary| {
                     let prefix = changes.get(..summary.change_count);
-                    summary.key == key && prefix.map(hash_changes) == Some(summary.change_hash)
+                    // A retry without further changes has the same last id, whereas a next batch has an id for each change.
+                    let is_next_batch = changes.len() == summary.change_count
+                        && stored.0 == progress.0
+                        && progress.1.abs_diff(stored.1) >= changes.len() as u64;
+                    summary.key == key
+                        && !is_next_batch
+                        && prefix.map(hash_changes) == Some(summary.change_hash)
                 })
         };
         if read_progress(connection, client_id)?.is_some_and(is_repeated) {
