@@ -10,14 +10,22 @@ The client ignores *any* error of an `ADD COLUMN` step, so a rollback there woul
 
 ## Foreign key actions
 
-`REPLACE` of a parent arrives as `DELETE` and `INSERT`. With foreign keys on in the replica, the rows that its actions changed follow as steps of their own.
+`REPLACE` of a parent arrives as `DELETE` and `INSERT`. With foreign keys on in the replica, `pyturso` 0.8.4 sends the rows that its actions changed as steps of their own.
+
+The first design assumed that of 0.7 too, which was wrong. In its table `turso_cdc`, the later records of a statement take the ids of its action's first records. So a cascade to one child leaves no trace, and one to three children leaves two.
+`ON UPDATE CASCADE` loses rows too. With one child, `REPLACE` has the same steps and the same last change id whether the keys are on or off. A batch can also end between a parent and its children, in both versions.
 
 | Option | Result |
 |---|---|
 | Refuse a push in which an action changes a row | The replica keeps the change in its log, so it could never push again |
 | Turn the keys off, and check the children before the commit | A scan of each child table for each push |
 | SQLite's `SQLITE_FkNoAction` | It still runs the actions that the schema has cached |
-| **Compile no action, and defer each key** | Exactly the replica's rows. An orphan fails the push, and the replica can correct it and push again |
+| Compile no action, and defer each key | A lost row blocks the replica, which has no child to delete. If the key is reused, the new parent gets that child |
+| Infer the lost rows from gaps in the change ids | Each commit leaves a gap too, even of a statement that changes nothing, and a push names only its last id |
+| **As before, but at the end run the actions of the keys that are still absent** | Those children would be invalid anyway. A replica whose keys are off loses them, as the schema declares |
+
+If a removed key exists again, its remaining children are either kept or lost rows. They stay if the client is 0.8, which compares keys with `IS`; if the push writes them later; or if they outnumber its steps, each of which
+displaces at most one record. Otherwise the push is refused, since either guess would be silently wrong for some program. An `UPDATE` of those children, or their deletion on the server, lets it through.
 
 ## Statements that mean something else on the server
 
@@ -26,15 +34,16 @@ The client ignores *any* error of an `ADD COLUMN` step, so a rollback there woul
 | `UPDATE` or `DELETE` without a primary key | `WHERE rowid = ?`, which `pyturso` 0.8.4 quotes | Refused |
 | `UPDATE t SET code = 'b'` on the key `'a'` | `SET "code" = 'b' WHERE "code" = 'b'` | Refused if no row matches |
 | NULL in a key | `WHERE "b" = NULL`. Later versions send `IS` | Refused |
-| A write, then `DROP COLUMN` | The old values under the new columns' names, by index | Refused if the index of a named column changes |
-| `CREATE TABLE u AS ...`, `DROP TABLE t`, `RENAME` | An empty `u` without a key, and the `DROP` | Refused |
+| A write, then `DROP COLUMN` | The old values under the new columns' names, by index | Refused if the index of a named column changes. An earlier batch with such a write looks correct, and commits |
+| `CREATE TABLE u AS ...`, `DROP TABLE t`, `RENAME` | An empty `u` without a key, and the `DROP` | Refused if a newer table without constraints may lack the rows: one of this request that shares a column and has fewer rows, or an empty one whose columns include or are among those of `t`. A copy that renames each column is missed |
 | A request that arrives after its retry | Progress that is not above the stored one | Refused |
 | A retry that read its progress before the first request committed | The same changes, and later ones | Refused if it begins with the changes of a push whose progress the client has not read |
 
 For rowids, the first idea was a `VACUUM` that keeps them. But a pushed `INSERT` has no rowid, so any other writer's insert shifts them too, as does a deleted last row or a restore.
 A push names no revision and a pull no client, so the server cannot tell when rowids agree. This refusal breaks programs whose only writer was one replica.
 
-A push names only its last change id, and the batches of one push read no progress between them. So only their contents tell such a retry from a next batch. The owner keeps a hash of each unread push in memory,
+A push names only its last change id, and the batches of one push read no progress between them. So only their contents tell such a retry from a next batch. A retry with no further change has the same last id, so an equally long batch with enough new ids is a next one.
+That assumes that skipped changes do not raise the last id, which was not tested. A longer batch that begins with all of its predecessor still fails once. The owner keeps a hash of each unread push in memory,
 and misses a retry after a takeover. If the replica *pulls* before its first request commits, it renumbers the changes, and its requests equal those of a replica that has made them twice.
 
 An `UPDATE` or `DELETE` of a row that another writer has deleted succeeds: that equals the order in which the push came first.

@@ -222,17 +222,28 @@ async function runLibsqlProgram(context: TestContext, random: Random): Promise<v
   }
 }
 
-async function runTursoProgram(context: TestContext, random: Random): Promise<void> {
+async function runTursoProgram(
+  context: TestContext,
+  random: Random,
+  foreignKeys: "ON" | "OFF",
+): Promise<void> {
   const model = await startModel(context);
   const { proxy } = model;
-  let replica = await openTursoClient(proxy.database, choosePath());
+  const keySetting = `PRAGMA foreign_keys = ${foreignKeys}`;
+  const openReplica = async () => {
+    const client = await openTursoClient(proxy.database, choosePath());
+    await client.exec(keySetting);
+    return client;
+  };
+  let replica = await openReplica();
   let unpushedScripts: string[] = [];
   let pushCount = 0;
   const applyUnpushedScripts = async () => {
-    // The replica's foreign keys are off.
     for (const script of [
-      "PRAGMA foreign_keys = OFF",
+      keySetting,
       ...unpushedScripts,
+      // If the replica's keys are off, the server runs the action at the end of the push.
+      "DELETE FROM children WHERE parent_id NOT IN (SELECT id FROM parents)",
       "PRAGMA foreign_keys = ON",
     ]) {
       assert.equal(await model.runReference(script), undefined, script);
@@ -249,8 +260,10 @@ async function runTursoProgram(context: TestContext, random: Random): Promise<vo
     const error = await captureError(replica.push());
     if (error) {
       assert.match(error, /no effect/);
+      // No other writer deletes a parent, so a replica that enforces its keys cannot violate them.
+      assert(foreignKeys === "OFF" || !error.includes("FOREIGN KEY"), error);
       await replica.close();
-      [replica, unpushedScripts] = [await openTursoClient(proxy.database, choosePath()), []];
+      [replica, unpushedScripts] = [await openReplica(), []];
     }
     await applyUnpushedScripts();
     await model.compareTables();
@@ -291,6 +304,8 @@ async function runTursoProgram(context: TestContext, random: Random): Promise<vo
 for (let seed = 1; seed <= SEED_COUNT; seed++) {
   test(`a libSQL replica equals SQLite, seed ${seed}`, (context) =>
     runLibsqlProgram(context, createRandom(seed)));
-  test(`a Turso replica equals SQLite, seed ${seed}`, (context) =>
-    runTursoProgram(context, createRandom(seed)));
+  for (const foreignKeys of ["OFF", "ON"] as const) {
+    test(`a Turso replica with foreign_keys = ${foreignKeys} equals SQLite, seed ${seed}`, (context) =>
+      runTursoProgram(context, createRandom(seed), foreignKeys));
+  }
 }

@@ -5,6 +5,7 @@ import { basename, dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { type Client, createClient } from "@libsql/client";
+import { connect } from "@tursodatabase/sync";
 
 import { type Database, createDatabase, getConfig, queryColumn } from "./fixture.ts";
 import {
@@ -107,22 +108,67 @@ test("a pull undoes Turso's refused update of a key, and later pushes succeed", 
   assert.deepEqual(await queryColumn(server, LIST_CODES), ["a", "c", "d"]);
 });
 
-test("Turso's push deletes only the child rows that the replica has deleted", async () => {
-  const [database, server] = await createServer(`${ITEMS};
-    CREATE TABLE parts (id INTEGER PRIMARY KEY, code REFERENCES items ON DELETE CASCADE);
-    INSERT INTO parts VALUES (1, 'a')`);
+const FAMILY = `CREATE TABLE parents (id INTEGER PRIMARY KEY, name);
+  CREATE TABLE children (id INTEGER PRIMARY KEY, parent_id REFERENCES parents ON DELETE CASCADE);
+  INSERT INTO parents VALUES (1, 'a'), (2, 'b'); INSERT INTO children VALUES (1, 1), (2, 2)`;
+const LIST_CHILDREN = "SELECT id FROM children";
+const DELETE_PARENT = "PRAGMA foreign_keys = ON; DELETE FROM parents WHERE id = 2";
+const REUSE_PARENT_KEY = `${DELETE_PARENT}; INSERT INTO parents (name) VALUES ('c')`;
+const REPLACE_PARENT = "REPLACE INTO parents VALUES (2, 'c')";
+
+/** Returns a client of a database with `schema`, and a replica that has run `sql`. */
+async function prepareTursoPush(schema: string, sql: string) {
+  const [database, server] = await createServer(schema);
   const replica = await openTursoClient(database, choosePath());
-  await replica.exec("REPLACE INTO items (code) VALUES ('a')");
+  await replica.exec(sql);
+  return { server, replica };
+}
+
+test("Turso's push deletes the child rows that the replica's cascade has deleted", async () => {
+  const { server, replica } = await prepareTursoPush(FAMILY, DELETE_PARENT);
   await replica.push();
-  await replica.exec("DELETE FROM items");
-  await assert.rejects(replica.push(), /FOREIGN KEY/);
-  assert.deepEqual(await queryColumn(server, "SELECT id FROM parts"), [1]);
-  await replica.exec("DELETE FROM parts");
+  assert.deepEqual(await queryColumn(server, LIST_CHILDREN), [1]);
+});
+
+test("Turso's push of a replaced parent keeps the children that the replica has kept", async () => {
+  const { server, replica } = await prepareTursoPush(FAMILY, REPLACE_PARENT);
+  await assert.rejects(replica.push(), /reused a key/);
+  await replica.exec("UPDATE children SET parent_id = 2 WHERE parent_id = 2");
   await replica.push();
-  assert.deepEqual(
-    await queryColumn(server, "SELECT code FROM items UNION SELECT id FROM parts"),
-    [],
-  );
+  assert.deepEqual(await queryColumn(server, LIST_CHILDREN), [1, 2]);
+});
+
+test("Turso's push gives a new parent none of the children that the replica has deleted", async () => {
+  const { server, replica } = await prepareTursoPush(FAMILY, REUSE_PARENT_KEY);
+  await assert.rejects(replica.push(), /reused a key/);
+  await server.execute("DELETE FROM children WHERE parent_id = 2");
+  await replica.push();
+  assert.deepEqual(await queryColumn(server, "SELECT name FROM parents"), ["a", "c"]);
+});
+
+for (const [name, sql, expectedIds] of [
+  ["a parent that reuses the key of a cascading DELETE", REUSE_PARENT_KEY, [1]],
+  ["a REPLACE of a parent with one child", REPLACE_PARENT, [1, 2]],
+] as const) {
+  testKnownIssue(`Turso pushes ${name}`, async () => {
+    const { server, replica } = await prepareTursoPush(FAMILY, sql);
+    return (
+      !(await captureError(replica.push())) && hasRows(server, LIST_CHILDREN, [...expectedIds])
+    );
+  });
+}
+
+testKnownIssue("Turso pushes an UPDATE in the batch before a DROP COLUMN", async () => {
+  const [database, server] = await createServer(ITEMS);
+  const replica = await connect({
+    path: choosePath(),
+    url: database.urls[0],
+    authToken: database.token,
+    pushOperationsThreshold: 1,
+  });
+  await replica.exec("UPDATE items SET note = 7; ALTER TABLE items DROP COLUMN note");
+  await captureError(replica.push());
+  return hasRows(server, "SELECT value FROM items", [2]);
 });
 
 test("a Turso replica does not repeat a push that a restore has undone", async () => {
