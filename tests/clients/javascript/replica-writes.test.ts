@@ -158,6 +158,35 @@ for (const [name, sql, expectedIds] of [
   });
 }
 
+for (const sql of ["DROP TABLE items", "ALTER TABLE items DROP COLUMN note"]) {
+  testKnownIssue(`Turso pushes a ${sql} that another writer has run too`, async () => {
+    const { server, replica } = await prepareTursoPush(
+      `${ITEMS}; ${FAMILY}`,
+      `${sql}; DELETE FROM children WHERE id = 2`,
+    );
+    await server.execute(sql);
+    return !(await captureError(replica.push())) && hasRows(server, LIST_CHILDREN, [1]);
+  });
+}
+
+testKnownIssue("Turso can pull after another writer has taken its unique value", async () => {
+  const schema = "CREATE TABLE items (code TEXT PRIMARY KEY, value UNIQUE)";
+  const { server, replica } = await prepareTursoPush(schema, "INSERT INTO items VALUES ('a', 1)");
+  await server.execute("INSERT INTO items VALUES ('b', 1)");
+  await assert.rejects(replica.push(), /UNIQUE/);
+  return !(await captureError(replica.pull()));
+});
+
+testKnownIssue("Turso's update of a key keeps another writer's row with that key", async () => {
+  const { server, replica } = await prepareTursoPush(
+    ITEMS,
+    "UPDATE items SET code = 'b', value = 3",
+  );
+  await server.execute("INSERT INTO items VALUES ('b', 1, 4)");
+  await captureError(replica.push());
+  return hasRows(server, "SELECT value FROM items WHERE code = 'b'", [4]);
+});
+
 testKnownIssue("Turso pushes an UPDATE in the batch before a DROP COLUMN", async () => {
   const [database, server] = await createServer(ITEMS);
   const replica = await connect({

@@ -81,8 +81,8 @@ impl<'a> TursoPush<'a> {
         let mut terms = change.key.iter().zip(key_arguments);
         if terms.any(|(term, value)| matches!(value, Argument::Null) && !term.matches_null) {
             return refuse_push(format!(
-                "the client cannot identify a row of table {name:?} with NULL in its key; pull, which \
-                 undoes this write, and change the row on the server"
+                "the client cannot identify a row of table {name:?} with NULL in its key; pull after \
+                 any commit on the server, which undoes this write, and change the row on the server"
             ));
         }
         // The client selects an updated row by its new key.
@@ -90,8 +90,8 @@ impl<'a> TursoPush<'a> {
             || change.iterate_key_columns().any(|column| change.assigned_columns.contains(column));
         if row_count == 0 && assigns_key() {
             return refuse_push(format!(
-                "an UPDATE of the key of table {name:?} matches no row; pull, which undoes this write, \
-                 and change a key with DELETE and INSERT"
+                "an UPDATE of the key of table {name:?} matches no row; pull after any commit on the \
+                 server, which undoes this write, and change a key with DELETE and INSERT"
             ));
         } else if row_count > 1 && !change.key.is_empty() {
             return refuse_push(format!(
