@@ -21,7 +21,8 @@ The driver records a transaction's statements and results until its first write.
 the application cannot tell this transaction from one that began there, so it is serializable. Otherwise it is aborted, since its snapshot is gone. A query's result is kept as its raw bytes, and parsed only for a comparison.
 A failed statement, a script, 4 MiB or 1,000 statements end the record. A comparison of pages on the server would not do, since the rows of different workers share pages.
 
-`with_for_update()` uses the same request, so it now takes the lock after earlier queries too.
+`with_for_update()` uses the same request, so it now takes the lock after earlier queries too. At first it failed after `random()` or `CURRENT_TIMESTAMP` although nothing had been committed
+([bug](bugs/for-update-failed-without-a-conflict.md)).
 
 ## What remains
 

@@ -75,3 +75,20 @@ def test_lock_after_a_read_gives_later_reads_the_latest_state(connection, other)
     other.execute("UPDATE items SET value = 'other' WHERE id = 2")
     connection.acquire_write_lock()
     assert connection.execute("SELECT value FROM items WHERE id = 2").fetchall() == [("other",)]
+
+
+def test_lock_after_a_random_result_succeeds_without_another_commit(connection, other, read_values):
+    for sql in [READ, "SAVEPOINT a", "SELECT random() FROM items"]:
+        connection.execute(sql)
+    connection.acquire_write_lock()
+    for sql in ["DELETE FROM items", "ROLLBACK TO a", WRITE, "COMMIT"]:
+        connection.execute(sql)
+    assert read_values() == ["written", 0]
+
+
+def test_lock_fails_if_another_commit_has_changed_a_result(database, connection, other):
+    connection.execute(READ)
+    other.execute(WRITE)
+    with pytest.raises(flotilla_db.OperationalError, match="changed what this one has read"):
+        connection.acquire_write_lock()
+    assert_write_lock_is_free(database)

@@ -61,6 +61,13 @@ _STATEFUL_KINDS = {
 }
 _ROW_CHANGE_KINDS = (StatementKind.INSERT, StatementKind.UPDATE_OR_DELETE)
 _BEGIN_IMMEDIATE = "BEGIN IMMEDIATE"
+_DATA_VERSION_REQUEST = encode_batch([encode_sql("PRAGMA data_version")])
+
+
+def _are_rows_equal(*responses: JsonObject) -> bool:
+    """Returns whether two batches have succeeded with the same rows."""
+    first, second = (encode_outcomes(decode_batch(response)[0]) for response in responses)
+    return bool(first) and first == second
 
 
 class Session:
@@ -106,7 +113,7 @@ class Session:
         if read_log is not None and self._prepare_request() is not None:
             self._pending_begin_sql = _BEGIN_IMMEDIATE
         elif read_log is not None:
-            self._repeat_reads(read_log)
+            self._repeat_reads(read_log, may_be_current=True)
 
     def commit(self, sql: str = "COMMIT") -> None:
         """Ends the transaction in any case: one that cannot commit is rolled back."""
@@ -302,9 +309,10 @@ class Session:
                 self._read_log = read_log if has_room else None
         return results
 
-    def _repeat_reads(self, read_log: ReadLog) -> bool:
+    def _repeat_reads(self, read_log: ReadLog, *, may_be_current: bool = False) -> bool:
         """Begins the transaction again with the write lock, and aborts it if a result differs.
 
+        With `may_be_current`, results such as `random()` may differ if nothing has been committed.
         Returns false, without a request, if `read_log` lacks a result.
         """
         expected_outcomes = read_log.decode_outcomes()
@@ -313,9 +321,17 @@ class Session:
         prefix = [encode_sql("ROLLBACK"), encode_sql(_BEGIN_IMMEDIATE)]
         try:
             request = encode_batch(prefix + read_log.statements)
-            results, error = decode_batch(self.stream.run_pipeline([request])[0])
+            if may_be_current:
+                requests = [_DATA_VERSION_REQUEST, request, _DATA_VERSION_REQUEST]
+                old_version, response, new_version = self.stream.run_pipeline(requests)
+                is_current = _are_rows_equal(old_version, new_version)
+            else:
+                response, is_current = self.stream.run_pipeline([request])[0], False
+            results, error = decode_batch(response)
             if error is not None and len(results) < len(prefix):
                 raise error
+            if is_current and error is None:
+                return True
             if encode_outcomes(results[len(prefix) :]) != expected_outcomes:
                 self._abort_code = "SQLITE_BUSY"
                 raise OperationalError(
