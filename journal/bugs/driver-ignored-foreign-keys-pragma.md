@@ -9,3 +9,6 @@
 
 The differential test found a gap in this fix, in 1 of its first 50 seeds: `sqlite3` begins no transaction for an `INSERT` that does not compile, so a later pragma applies there. The server does not tell
 whether a statement has compiled, so the driver raises. The test is `test_foreign_keys_pragma_after_an_invalid_write_is_an_error`.
+
+A tester of the fix found a twin: `sqlite3` also commits an explicit transaction before a script, so a script's `foreign_keys = OFF` after `BEGIN` was ignored and its `DELETE` cascaded.
+The driver now treats any transaction that precedes a script like an implicit one. The cases with `BEGIN` in the same test failed before.

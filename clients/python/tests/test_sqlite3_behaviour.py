@@ -45,6 +45,12 @@ def test_subclass_cannot_assign_autocommit():
         ["WITH a AS (SELECT 3) INSERT INTO parent SELECT * FROM a", KEYS_OFF],
         ["INSERT INTO parent VALUES (3)", KEYS_OFF],
         ["INSERT INTO parent VALUES (3)", f"{KEYS_OFF};"],
+        ["BEGIN", f"{KEYS_OFF};"],
+        ["BEGIN", "INSERT INTO parent VALUES (3)", f"{KEYS_OFF};"],
+        ["BEGIN IMMEDIATE", "SELECT 1;", KEYS_OFF],
+        ["BEGIN;", KEYS_OFF],
+        [f"BEGIN; {KEYS_OFF};"],
+        ["BEGIN;", f"{KEYS_OFF};"],
         ["SELECT 1", f"CREATE TRIGGER t INSERT ON child BEGIN SELECT 1; END; {KEYS_OFF};"],
     ],
 )

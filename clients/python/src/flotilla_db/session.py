@@ -86,6 +86,8 @@ class Session:
         #: The BEGIN that is sent with the transaction's first statement.
         self._pending_begin_sql: str | None = None
         self._is_implicit = False
+        #: Whether `sqlite3` would not have begun the transaction, or has committed it for a script.
+        self._differs_from_sqlite3 = False
         self._has_only_queries = True
         #: Whether SAVEPOINT or a script has begun the transaction, so that RELEASE can commit it.
         self._can_release_commit = False
@@ -185,10 +187,12 @@ class Session:
         if classify_statement(sql) in _NON_TRANSACTIONAL_KINDS:
             self._end_implicit_queries()
         self.may_have_server_state, self._has_sqlite3_transaction = True, False
+        self._differs_from_sqlite3 = self.in_transaction
         needs_parts = self._pending_pragma_sql is not None or "foreign_keys" in sql.lower()
-        for part in split_script(sql) if self._is_implicit and needs_parts else [sql]:
+        for part in split_script(sql) if self.in_transaction and needs_parts else [sql]:
             # `sqlite3` commits before a script, so its pragmas apply after any statement.
-            if self._is_implicit and classify_statement(part) is StatementKind.FOREIGN_KEYS:
+            is_assignment = classify_statement(part) is StatementKind.FOREIGN_KEYS
+            if self._differs_from_sqlite3 and is_assignment:
                 self._assign_foreign_keys(part)
             else:
                 self._run_script(part)
@@ -211,6 +215,7 @@ class Session:
         if self._has_sqlite3_transaction is False and kind is StatementKind.SAVEPOINT:
             self._has_sqlite3_transaction = None
         is_first_change = self._has_sqlite3_transaction is False and kind in _ROW_CHANGE_KINDS
+        is_first_change &= self.implicit_begin_sql is not None
         if is_first_change:
             self._has_sqlite3_transaction = not has_with_clause(sql)
         try:
@@ -223,11 +228,11 @@ class Session:
 
     def _must_emulate_foreign_keys(self) -> bool:
         """Returns whether the server would ignore an assignment that `sqlite3` would apply."""
-        if self._is_implicit and self._has_sqlite3_transaction is None:
+        if self._differs_from_sqlite3 and self._has_sqlite3_transaction is None:
             raise OperationalError(
                 "PRAGMA foreign_keys has no effect inside a transaction; commit or roll back first"
             )
-        return self._is_implicit and not self._has_sqlite3_transaction
+        return self._differs_from_sqlite3 and not self._has_sqlite3_transaction
 
     def _assign_foreign_keys(self, sql: str) -> None:
         """Applies the assignment `sql` to the rest of the transaction, and again after its end."""
@@ -241,7 +246,7 @@ class Session:
             return
         if kind in _KINDS_WITH_IMPLICIT_BEGIN:
             self.begin(self.implicit_begin_sql)
-            self._is_implicit = True
+            self._is_implicit = self._differs_from_sqlite3 = True
 
     def _end_implicit_queries(self) -> None:
         """In `sqlite3` queries begin no transaction, so programs follow them with BEGIN or VACUUM."""
