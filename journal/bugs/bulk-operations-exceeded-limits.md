@@ -5,4 +5,10 @@
 - **Cause.** `max_query_params` was the exact limit, and Django sends more parameters than it counts. No batch size considered bytes, in SQLAlchemy either. A prefetch or a deletion puts all keys in one statement.
 - **Fix.** The limit is 999, as in Django 5.2's own backend. Batches of both frameworks end at 16 MiB. A list of over 100 keys is sent as literals. With 100,000 rows, `bulk_create`, upserts, `bulk_update`, `in_bulk`, a prefetch, changes of a many-to-many relation and a cascading deletion then all succeeded.
 - **Test.** `test_bulk_operations_exceed_the_limits_of_one_statement`, and `test_inserted_rows_may_exceed_one_request`.
-- **Cost.** `bulk_create` takes up to 33 times as many requests.
+- **Cost.** `in_bulk`, `bulk_update` and batches with expressions or composite keys take more requests.
+
+## The fix made `bulk_create` time out
+
+An independent model tester found it before the release. With 999 parameters, 5,000 rows of 25 fields took 129 requests instead of 4. With a round trip of 50 ms and another writer, that exceeded the 5 s of the write lock.
+`bulk_batch_size` now counts what Django sends, with a margin of 32 for each expression, and fills 30,000 parameters. That case takes 5 requests. A batch of `bulk_update` has at most 1,000 rows, since its `CASE` is quadratic.
+`test_bulk_operations_take_few_statements` failed before.

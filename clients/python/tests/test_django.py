@@ -214,6 +214,22 @@ def test_bulk_operations_exceed_the_limits_of_one_statement(shop):
     assert customers.bulk_update(customers.bulk_create(large_rows), ["name"]) == 36
 
 
+def test_bulk_operations_take_few_statements(shop):
+    """Each round trip counts against the time limit of the write lock."""
+    customers = shop.Customer.objects
+    with CaptureQueriesContext(connection) as queries:
+        rows = customers.bulk_create(shop.Customer(name=f"{index}") for index in range(15_000))
+        customers.bulk_update(rows[:1000], ["name", "balance"])
+    verbs = [query["sql"].split()[0] for query in queries]
+    assert (verbs.count("INSERT"), verbs.count("UPDATE")) == (1, 1)
+
+
+def test_bulk_create_leaves_room_for_the_parameters_of_expressions(shop):
+    name = functions.Concat(*map(Value, "abcdefgh"))
+    rows = (shop.Customer(name=functions.Concat(name, Value(f"{index}"))) for index in range(2000))
+    assert len(shop.Customer.objects.bulk_create(rows)) == 2000
+
+
 def test_regex_lookups_have_the_meaning_of_python(shop):
     generator = random.Random(1)
     characters = "ab1 \n\r<>[]{}&-:_,é\u0130\u0131iI²\u0301\x1c"

@@ -9,6 +9,16 @@ from django.db.models import Value
 from flotilla_db.batches import estimate_row_bytes, limit_batch_size
 from flotilla_db.values import adapt_value
 
+#: The server takes 32,766, of which a query set's own filter may need some.
+_MAX_BATCH_PARAMETER_COUNT = 30_000
+#: The time of the CASE expressions of `bulk_update` is quadratic in its rows.
+_MAX_UPDATE_ROW_COUNT = 1000
+
+
+def _estimate_parameter_count(value: object) -> int:
+    """An expression is not compiled yet, so it gets a margin."""
+    return 32 if hasattr(value, "resolve_expression") else 1
+
 
 def format_literal(parameter: object) -> str:
     value = adapt_value(parameter)
@@ -23,7 +33,7 @@ class DatabaseOperations(sqlite_operations.DatabaseOperations):
     compiler_module = "flotilla_db.django.compiler"
 
     def bulk_batch_size(self, fields: Iterable[Any], objs: Sequence[Any]) -> int:
-        """Also keeps each batch within the server's limit on a request."""
+        """Fills a request, since each round trip counts against the time limit of the lock."""
         fields = list(fields)
         names = [getattr(field, "attname", None) for field in fields]
 
@@ -33,7 +43,17 @@ class DatabaseOperations(sqlite_operations.DatabaseOperations):
                 yield value.value if isinstance(value, Value) else value
 
         row_sizes = [estimate_row_bytes(list_values(instance)) for instance in objs]
-        return limit_batch_size(row_sizes, super().bulk_batch_size(fields, objs))
+        # A composite key has no column, and becomes a condition for each row.
+        if not (objs and fields and all(getattr(field, "column", None) for field in fields)):
+            return limit_batch_size(row_sizes, super().bulk_batch_size(fields, objs))
+        parameter_count = max(sum(map(_estimate_parameter_count, list_values(row))) for row in objs)
+        max_row_count = len(objs)
+        # `bulk_update` passes the primary key twice, but sends it again for each field.
+        if len(fields) > 2 and fields[0] is fields[1]:
+            parameter_count += len(fields) - 3
+            max_row_count = _MAX_UPDATE_ROW_COUNT
+        max_row_count = min(max_row_count, _MAX_BATCH_PARAMETER_COUNT // parameter_count)
+        return limit_batch_size(row_sizes, max(max_row_count, 1))
 
     def _quote_params_for_last_executed_query(self, params: Iterable[Any]) -> Sequence[str]:
         """The base class asks the database, which would double the requests under `DEBUG`."""
