@@ -29,7 +29,12 @@ impl PendingSetup {
         } else if let Some(pragma) = find_pragma(kind, sql) {
             match (pragma.is_assignment, get_setting_mask(&pragma.name)) {
                 (true, mask) => self.setting_mask |= mask,
-                (false, 0) => self.record_use(),
+                (false, 0) => {
+                    // No reading pragma depends on this setting.
+                    let unused_mask = self.setting_mask & get_setting_mask("foreign_keys");
+                    self.record_use();
+                    self.setting_mask = unused_mask;
+                }
                 // A program that reads a setting back has not used it yet.
                 (false, _) => {}
             }

@@ -95,6 +95,15 @@ fn closing_request_runs_if_it_loses_nothing() {
 }
 
 #[test]
+fn reading_pragma_is_no_use_of_disabled_foreign_keys() {
+    let mut client = Client::with_table();
+    for pragma in ["user_version", "busy_timeout", "table_info(items)"] {
+        let result = send_script_and_close(&mut client, &format!("{KEYS_OFF}; PRAGMA {pragma}"));
+        assert_eq!(result["error"]["code"], "UNSAFE_REQUEST", "{pragma}");
+    }
+}
+
+#[test]
 fn refusal_hides_no_error_of_a_statement() {
     let mut client = Client::with_table();
     for setup in [KEYS_OFF, "CREATE TEMP TABLE scratch (value)", "PRAGMA auto_vacuum = FULL"] {
