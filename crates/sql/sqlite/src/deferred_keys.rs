@@ -50,24 +50,30 @@ impl Connection {
     /// Call it before `sql`, which is a COMMIT or a RELEASE. `account` is that of the connection. If the transaction's
     /// drops fail their check, it is rolled back.
     pub fn check_commit(&self, sql: &str, account: &Arc<MemoryAccount>) -> Result<(), Error> {
-        let is_release = Lexer::new(sql).accept(&["RELEASE"]);
         self.recount_deferred_violations(account)?;
-        let is_outermost_savepoint = || {
-            let name = Lexer::new(sql).last().map(|token| convert_name(&token.get_name()));
-            let name = name.expect("the statement has a keyword");
-            // SAFETY: The handle is open, and `name` is a C string.
-            unsafe {
-                extension::flotilla_is_outermost_savepoint(self.get_handle(), name.as_ptr()) != 0
-            }
-        };
         // SQLite itself fails a commit with deferred violations.
         if self.dropped_parents.borrow().is_empty()
             || self.has_violations()
-            || is_release && !is_outermost_savepoint()
+            || !self.would_commit(sql)
         {
             return Ok(());
         }
         self.check_uncommitted_drops().or_else(|error| self.roll_back().and(Err(error)))
+    }
+
+    /// Returns whether `sql`, a COMMIT or a RELEASE, would end the open transaction.
+    pub fn would_commit(&self, sql: &str) -> bool {
+        let mut lexer = Lexer::new(sql);
+        if !lexer.accept(&["RELEASE"]) {
+            return true;
+        }
+        lexer.take_while(|token| !token.is(";")).last().is_some_and(|token| {
+            let name = convert_name(&token.get_name());
+            // SAFETY: The handle is open, and `name` is a C string.
+            unsafe {
+                extension::flotilla_is_outermost_savepoint(self.get_handle(), name.as_ptr()) != 0
+            }
+        })
     }
 
     fn recount_deferred_violations(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {

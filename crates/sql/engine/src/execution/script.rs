@@ -23,9 +23,18 @@ impl Execution<'_> {
         });
         let Some(error) = separate_failure(result)? else { return Ok(()) };
         // The END of a trigger is not a statement of its own.
-        let is_commit = |sql| StatementKind::classify(sql) == StatementKind::Commit;
-        if self.stream.has_open_transaction() && (has_been_autocommit || statements.any(is_commit))
-        {
+        let mut ends = statements.filter(|sql| StatementKind::classify(sql).may_commit(sql));
+        let is_open = self.stream.has_open_transaction();
+        // Each RELEASE searches all savepoints, so the time limit applies.
+        let is_commit = |sql| {
+            self.check_progress().is_err()
+                || self
+                    .stream
+                    .connection
+                    .as_ref()
+                    .is_none_or(|connection| connection.would_commit(sql))
+        };
+        if is_open && (has_been_autocommit || ends.any(is_commit)) {
             self.stream.abort_until_retry(&error.message);
             self.roll_back_connection()?;
         }

@@ -205,6 +205,10 @@ fn failed_sequence_aborts_a_transaction_that_it_has_begun_or_would_have_committe
             "DELETE FROM missing; CREATE TRIGGER t DELETE ON items BEGIN SELECT 1; END",
             false,
         ),
+        (&["SAVEPOINT point"], "DELETE FROM missing; RELEASE point", true),
+        (&["SAVEPOINT point"], "DELETE FROM missing; RELEASE point; SAVEPOINT b; RELEASE b", true),
+        (&["SAVEPOINT point", "SAVEPOINT nested"], "DELETE FROM missing; RELEASE nested", false),
+        (&["BEGIN", "SAVEPOINT point"], "DELETE FROM missing; RELEASE point", false),
         (&[], "BEGIN; COMMIT; DELETE FROM missing", false),
     ] {
         let mut client = Client::with_table();
