@@ -55,7 +55,7 @@ Five defects had remained, and commit 41f2eb57 had deleted their expected failur
 | A view's virtual JSON column was a string beside a window function | 6983525cf6 makes it a string without the window too. 68e375825d keeps the subtypes of aggregates | Corrected. The window's table also gets a subtype for a column of a view, a subquery or a virtual table, an aggregate and another window function. Following the trunk would change queries without a window |
 | `CREATE TABLE AS` of a compound stored whole floats that an `UPDATE` made integers | 7dbbf7021b converts them at once. 7113a0429a declares `REAL` if all terms are | Corrected, with the same results. So 3.0 beside a term of integers is stored as 3, as its type `NUM` says. [No type](bugs/untyped-column-from-a-compound.md) had changed comparisons, and `REAL` had rounded integers |
 | A numeric column discarded the text after a NUL. 3.40 keeps it | No fix found in its log | Corrected for stored values and comparisons. An earlier patch had also changed virtual columns, whose indexes then missed the row, so those and the arguments of functions still stop at the NUL |
-| `-0.0` stayed a float in a generated `INTEGER` column, and a `STRICT` table refused it | 002a9ab0b6 converts it everywhere | Corrected, unless the column is virtual and an index evaluates a virtual column. An index on the column itself stays valid, since 0 and -0.0 are equal keys |
+| `-0.0` stayed a float in a generated `INTEGER` column, and a `STRICT` table refused it | 002a9ab0b6 converts it everywhere | Corrected, unless the column is virtual and an index evaluates a virtual column, or the database has a [full-text index](bugs/upgrade-invalidated-indexes.md). An index on the column itself stays valid, since 0 and -0.0 are equal keys |
 | `start of day` ignores the zone of a time without a date | 38a4bb5154 applies the zone first | Open |
 
 **Tests.** `sqlite_defects/affinity.rs` and `window_keeps_the_json_subtypes_of_views_aggregates_and_json_each` failed before, except the two that guard old keys.
@@ -64,8 +64,8 @@ Of 6,000 random queries, 3,165 differed from the query without a window, and now
 564 files of SQLite's own tests, with 265,000 cases, ran with assertions on all our patches, with and without these corrections and those of [the counters](bugs/virtual-tables-overwrite-counters.md) and
 [bulk statements](bugs/bulk-statements-out-of-memory.md). The same 75 cases fail in both builds, and no other.
 
-**Cost.** Up to two opcodes for each read of a virtual numeric column, and a search for a NUL in each text that becomes a number. An existing index needs `REINDEX` if its expression or condition compares
-a numeric column with a text that has a NUL after its digits.
+**Cost.** Up to two opcodes for each read of a virtual numeric column, and a search for a NUL in each text that becomes a number. An existing index needs `REINDEX` if its expression, condition or virtual column compares
+a numeric column with a text that has a NUL after its digits ([open](bugs/upgrade-invalidated-indexes.md)).
 
 ## Open
 

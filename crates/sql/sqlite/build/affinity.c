@@ -35,13 +35,24 @@ static int flotillaEvaluatesVirtualColumn(Parse *parse, Index *index){
   return 0;
 }
 
-/* 0 and -0.0 are equal keys, but an expression can distinguish them. A STRICT table has refused such rows. */
+/* A view or a trigger can give any table's values to a full-text index. */
+static int flotillaHasFullTextIndex(Parse *parse, Schema *schema){
+  Walker search = {.pParse = parse};
+  for(HashElem *entry = sqliteHashFirst(&schema->tblHash); entry; entry = sqliteHashNext(entry)){
+    Table *table = sqliteHashData(entry);
+    if( flotillaChargeSearch(&search) ) return 1;
+    if( IsVirtual(table) && table->u.vtab.nArg>0 && sqlite3StrNICmp(table->u.vtab.azArg[0], "fts", 3)==0 ) return 1;
+  }
+  return 0;
+}
+
+/* 0 and -0.0 are equal keys, but an expression or a token can distinguish them. A STRICT table has refused such rows. */
 static int flotillaIndexMayReadNegativeZero(Parse *parse, Table *table){
   if( table->tabFlags & TF_Strict ) return 0;
   for(Index *index = table->pIndex; index; index = index->pNext){
     if( flotillaEvaluatesVirtualColumn(parse, index) ) return 1;
   }
-  return parse->flotillaFillsDependentIndex;
+  return parse->flotillaFillsDependentIndex || flotillaHasFullTextIndex(parse, table->pSchema);
 }
 
 /* Precedes the affinity of a generated column. A virtual one must give each stored row the index keys of earlier releases. */

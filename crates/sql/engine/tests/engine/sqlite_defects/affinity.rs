@@ -46,6 +46,19 @@ fn index_that_evaluates_a_virtual_column_keeps_the_keys_of_negative_zero() {
     }
 }
 
+/// Earlier releases indexed the text of the float, which a deletion must pass again.
+#[test]
+fn full_text_index_of_a_virtual_column_keeps_the_tokens_of_negative_zero() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(n, cents INTEGER AS (-n * 0.0))",
+        "CREATE VIRTUAL TABLE search USING fts5(cents, content = items)",
+        INSERT,
+        "INSERT INTO search(rowid, cents) VALUES (1, -1 * 0.0)",
+        "INSERT INTO search(search, rank) VALUES ('integrity-check', 1)",
+    ]);
+}
+
 #[test]
 fn numeric_column_keeps_a_text_with_a_nul_after_its_digits() {
     for column_type in ["NUMERIC", "INTEGER", "REAL"] {

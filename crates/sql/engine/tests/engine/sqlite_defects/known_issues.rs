@@ -30,3 +30,17 @@ fn virtual_numeric_column_keeps_a_text_with_a_nul_after_its_digits() {
     let sql = "SELECT typeof(code) FROM items";
     assert_eq!(client.execute(sql), "text", "known issue: the conversion stops at the NUL");
 }
+
+/// An index of 0.5.0 on `is_equal` has the key 1, and needs `REINDEX`.
+#[test]
+#[should_panic(expected = "known issue: the key has changed")]
+fn comparison_of_a_number_with_a_text_with_a_nul_keeps_its_index_key() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(code, number INTEGER, is_equal AS (code = number))",
+        "CREATE INDEX by_equality ON items(is_equal)",
+        "INSERT INTO items VALUES ('12' || char(0) || 'x', 12)",
+    ]);
+    let sql = "SELECT is_equal FROM items";
+    assert_eq!(client.execute(sql), "1", "known issue: the key has changed");
+}
