@@ -9,3 +9,6 @@
 
 A second tester found a twin: with TLS, a node that froze during a socket's first request was never left. The session tickets made the socket readable, which ended the watch. The driver now waits for
 decrypted bytes, and that case took 3 s. The test is `test_session_tickets_do_not_count_as_a_response`.
+
+A third tester found that an isolated node reported only its drain after `SIGTERM`, so the driver waited there again. `/health` now reports the isolation first.
+The test is `health_check_reports_the_isolation_of_a_draining_node`.

@@ -4,7 +4,7 @@ use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use flotilla_checker::{OperationKind, Outcome};
 use flotilla_testkit::{ClusterConfig, Node, STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass};
@@ -63,6 +63,33 @@ async fn health_check_fails_only_while_both_the_store_and_the_peers_are_unreacha
     wait_until("the node reaches its peer", || require_status("/health", 200)).await?;
     fixture.end_fault(outage).await?;
     fixture.verify().await.map(drop)
+}
+
+/// `flotilla_db` waits for a node that reports a drain, and leaves one that reports its isolation.
+#[tokio::test(flavor = "multi_thread")]
+async fn health_check_reports_the_isolation_of_a_draining_node() -> Result<()> {
+    let fixture = Fixture::start_idle(configure_cluster(2), configure_workload()).await?;
+    let (node, peer) = (fixture.cluster.get_node(0), fixture.cluster.get_node(1));
+    let require_isolation = async || {
+        let text = node.client.send_request("GET", "/health", &[], "").await?.get_text();
+        ensure!(text.contains("neither the store nor its peers"), "{text}");
+        Ok(())
+    };
+    fixture.add_fault(Fault::new(FaultEffect::Hold)).await?;
+    peer.pause();
+    wait_until("the node is isolated", require_isolation).await?;
+    let check_drain = async {
+        wait_until("the node drains", async || {
+            ensure!(get_metric(&node, "flotilla_ready").await? == 0.0);
+            Ok(())
+        })
+        .await?;
+        require_isolation().await
+    };
+    tokio::select! {
+        status = node.terminate() => bail!("the isolated node has exited with {status:?}"),
+        result = check_drain => result,
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -32,10 +32,11 @@ async fn check_health(
     State(state): State<Arc<ServerState>>,
     RawQuery(query): RawQuery,
 ) -> Result<&'static str, ApiError> {
-    let message = if !is_ready(&state) {
-        "the node is joining or draining"
-    } else if state.node.is_isolated() {
+    // `flotilla_db` waits for a node that is "draining", which an isolated one cannot finish.
+    let message = if state.node.is_isolated() {
         "the node reaches neither the store nor its peers"
+    } else if !is_ready(&state) {
+        "the node is joining or draining"
     } else if query.as_deref() == Some("strict") && !state.node.is_preferred() {
         "the node does not reach the store or its peers, can load no shard, or has a slower processor or network than they do"
     } else {
