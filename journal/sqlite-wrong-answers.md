@@ -54,7 +54,7 @@ Five defects had remained, and commit 41f2eb57 had deleted their expected failur
 |---|---|---|
 | A view's virtual JSON column was a string beside a window function | 6983525cf6 makes it a string without the window too. 68e375825d keeps the subtypes of aggregates | Corrected. The window's table also gets a subtype for a column of a view, a subquery or a virtual table, an aggregate and another window function. Following the trunk would change queries without a window |
 | `CREATE TABLE AS` of a compound stored whole floats that an `UPDATE` made integers | 7dbbf7021b converts them at once. 7113a0429a declares `REAL` if all terms are | Corrected, with the same results. So 3.0 beside a term of integers is stored as 3, as its type `NUM` says. [No type](bugs/untyped-column-from-a-compound.md) had changed comparisons, and `REAL` had rounded integers |
-| A numeric column discarded the text after a NUL. 3.40 keeps it | No fix found in its log | Corrected for stored values and comparisons. An earlier patch had also changed virtual columns, whose indexes then missed the row, so those and the arguments of functions still stop at the NUL |
+| A numeric column discarded the text after a NUL. 3.40 keeps it | No fix found in its log | Open. Commit 9bcdea94 corrected stored values and comparisons, which [invalidated indexes](bugs/upgrade-invalidated-indexes.md) and was undone. An earlier patch had also changed virtual columns, whose indexes then missed the row |
 | `-0.0` stayed a float in a generated `INTEGER` column, and a `STRICT` table refused it | 002a9ab0b6 converts it everywhere | Corrected, unless the column is virtual and an index evaluates a virtual column, or the database has a [full-text index](bugs/upgrade-invalidated-indexes.md). An index on the column itself stays valid, since 0 and -0.0 are equal keys |
 | `start of day` ignores the zone of a time without a date | 38a4bb5154 applies the zone first | Open |
 
@@ -64,8 +64,8 @@ Of 6,000 random queries, 3,165 differed from the query without a window, and now
 564 files of SQLite's own tests, with 265,000 cases, ran with assertions on all our patches, with and without these corrections and those of [the counters](bugs/virtual-tables-overwrite-counters.md) and
 [bulk statements](bugs/bulk-statements-out-of-memory.md). The same 75 cases fail in both builds, and no other.
 
-**Cost.** Up to two opcodes for each read of a virtual numeric column, and a search for a NUL in each text that becomes a number. An existing index needs `REINDEX` if its expression, condition or virtual column compares
-a numeric column with a text that has a NUL after its digits ([open](bugs/upgrade-invalidated-indexes.md)).
+
+**Cost.** Up to one opcode for each read of a virtual integer column.
 
 ## Open
 
@@ -75,7 +75,7 @@ a numeric column with a text that has a NUL after its digits ([open](bugs/upgrad
 |---|---|
 | `start of day` ignores the zone of a time without a date | The correction is one line. With it, an index of 0.5.0 on `date(a, 'start of day')` missed the row that a scan found, and `integrity_check` failed. Correcting only queries would make a constant differ from the equal indexed value. The wrong result is only a day of the placeholder date 2000-01-01 |
 | `-0.0` stays a float in a virtual column beside an index that evaluates one, and in the default of an added column for its older rows | A patch converted it, and an index of 0.4.0 on its text then missed the row. So creating such an index brings the float back |
-| A virtual numeric column stops at a NUL. An independent model tester of the operator's tools found it | Any index on the column has the number, and a `STRICT` table could no longer read the row. No stored data is lost |
+| A numeric column stops at a NUL. An independent model tester of the operator's tools found it | Any index on a virtual column has the number, and a `STRICT` table could no longer read the row. Correcting only stored columns changes comparisons, which keys and `CHECK`s contain |
 
 A full correction has to rebuild those indexes once, and to record that in each database. SQLite's file has no field for it but the header's reserved bytes, which must be zero.
 The next upgrade of SQLite brings two of these changes, and will need that mechanism.

@@ -10,8 +10,10 @@
 - **Test.** `full_text_index_of_a_virtual_column_keeps_the_tokens_of_negative_zero`.
 - **Cost.** Those databases keep the defect. Compiling a read of such a column searches the schema's tables.
 
-## Open: a comparison with a text that has a NUL after its digits
+## A comparison with a text that has a NUL after its digits
 
-`'12' || char(0) || 'x'` equalled 12 in a numeric column, and no longer does. An index whose expression, condition or virtual column has that comparison needs `REINDEX`, and a row can now fail its `CHECK`.
-No fix was built. The old comparison would disagree with an index seek of the stored text, which is no longer converted. Only inside indexes, it would disagree with the query that a partial index serves.
-Undoing the correction would again destroy the rest of each such text on insertion, which is worse. The expected failure is `comparison_of_a_number_with_a_text_with_a_nul_keeps_its_index_key`.
+- **How it showed.** An index whose expression, condition or virtual column compared such a text with a numeric column missed the row, and a row could fail its `CHECK`.
+- **Cause.** `'12' || char(0) || 'x'` had equalled 12, and no longer did.
+- **Fix.** The correction is undone. Keeping the old comparison alone would disagree with an index seek of the stored text. Keeping it only in indexes would disagree with the query that a partial index serves.
+- **Test.** `comparison_of_a_number_with_a_text_with_a_nul_keeps_its_index_key`.
+- **Cost.** A numeric column again stores only the number of such a text, as in 0.5.0. The expected failure is `numeric_column_keeps_a_text_with_a_nul_after_its_digits`.

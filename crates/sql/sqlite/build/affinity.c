@@ -58,20 +58,9 @@ static int flotillaIndexMayReadNegativeZero(Parse *parse, Table *table){
 /* Precedes the affinity of a generated column. A virtual one must give each stored row the index keys of earlier releases. */
 static void flotillaCodeGeneratedConversion(Parse *parse, Table *table, Column *column, int valueRegister){
   int isVirtual = column->colFlags & COLFLAG_VIRTUAL;
-  if( isVirtual && sqlite3IsNumericAffinity(column->affinity) ){
-    FLOTILLA_ADD_OPERATION(parse->pVdbe, FLOTILLA_CONVERT_PREFIX, valueRegister);
-  }
   if( flotillaPrefersIntegers(column) && !(isVirtual && flotillaIndexMayReadNegativeZero(parse, table)) ){
     FLOTILLA_ADD_OPERATION(parse->pVdbe, FLOTILLA_CONVERT_ZERO, valueRegister);
   }
-}
-
-static int flotillaContainsNul(const Mem *text){
-  if( text->enc==SQLITE_UTF8 ) return memchr(text->z, 0, text->n)!=0;
-  for(int offset = 0; offset + 1 < text->n; offset += 2){
-    if( !text->z[offset] && !text->z[offset + 1] ) return 1;
-  }
-  return 0;
 }
 
 static int flotillaAreAllTermsReal(Select *firstTerm, int columnIndex){

@@ -178,18 +178,6 @@ const WRITES: &[Patch] = &[
         "pParse->flotillaFillsDependentIndex = flotillaEvaluatesVirtualColumn(pParse, pIndex);
          $0 pParse->flotillaFillsDependentIndex = 0;",
     ),
-    // A numeric affinity discards the text after a NUL. A function still reads such a prefix, since its result can be a key.
-    patch_unique(
-        "static void applyNumericAffinity(Mem *pRec, int bTryForInt){",
-        "#define applyNumericAffinity(value, prefersInteger) flotillaApplyNumericAffinity(value, prefersInteger, 0)
-         static void flotillaApplyNumericAffinity(Mem *pRec, int bTryForInt, int stopsAtNul){",
-    ),
-    patch(
-        "static void flotillaApplyNumericAffinity(",
-        "if( rc&0x10 ) return;",
-        "$0 if( !stopsAtNul && flotillaContainsNul(pRec) ) return;",
-    ),
-    patch_unique("applyNumericAffinity(pMem, 0);", "flotillaApplyNumericAffinity(pMem, 0, 1);"),
 ];
 
 const CODE_INDEX_CONDITION: &str =

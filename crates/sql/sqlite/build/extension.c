@@ -128,7 +128,6 @@ static void flotillaRunOperation(struct sqlite3 *db, int operation, struct sqlit
 static void flotillaCodeZeroConversion(struct Parse *parse, struct Table *table, int columnIndex, int firstRegister);
 static void flotillaCodeGeneratedConversion(struct Parse*, struct Table*, struct Column*, int valueRegister);
 static int flotillaEvaluatesVirtualColumn(struct Parse *parse, struct Index *index);
-static int flotillaContainsNul(const struct sqlite3_value *text);
 static int flotillaAreAllTermsReal(struct Select *firstTerm, int columnIndex);
 static int flotillaHasShadowConstraints(struct sqlite3 *db, struct Table *table);
 static int flotillaCodeReturnedRow(struct Parse *parse, struct Table *table, int rowidRegister);
@@ -140,7 +139,7 @@ static int flotillaCodeDuplicateTest(struct Vdbe *vdbe, int rowSetRegister, int 
 static int flotillaReduceRuns(struct VdbeSorter *sorter);
 
 /* The operations of `flotillaRunOperation`. SQLite does not use P2 of this opcode. */
-enum { FLOTILLA_EXPIRE_JSON_EDITS = 1, FLOTILLA_CONVERT_ZERO, FLOTILLA_CONVERT_PREFIX, FLOTILLA_NORMALIZE_KEY };
+enum { FLOTILLA_EXPIRE_JSON_EDITS = 1, FLOTILLA_CONVERT_ZERO, FLOTILLA_NORMALIZE_KEY };
 #define FLOTILLA_ADD_OPERATION(vdbe, operation, valueRegister) sqlite3VdbeAddOp2(vdbe, OP_ClrSubtype, valueRegister, operation)
 
 /* A stored column is computed once. An index key, an index's condition or a virtual column is recomputed from its row. */
@@ -303,9 +302,6 @@ static void flotillaRunOperation(sqlite3 *db, int operation, Mem *value){
     case FLOTILLA_CONVERT_ZERO:
       if( value->flags & MEM_Str ) applyAffinity(value, SQLITE_AFF_NUMERIC, ENC(db));
       if( (value->flags & MEM_Real) && value->u.r==0 ) sqlite3VdbeMemSetInt64(value, 0);
-      break;
-    case FLOTILLA_CONVERT_PREFIX:
-      if( sqlite3_value_type(value)==SQLITE_TEXT ) flotillaApplyNumericAffinity(value, 1, 1);
       break;
     case FLOTILLA_NORMALIZE_KEY:
       flotillaNormalizeKey(db, value);

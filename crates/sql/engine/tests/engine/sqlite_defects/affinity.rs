@@ -59,23 +59,17 @@ fn full_text_index_of_a_virtual_column_keeps_the_tokens_of_negative_zero() {
     ]);
 }
 
+/// An index of 0.5.0 on `is_equal` has the key 1.
 #[test]
-fn numeric_column_keeps_a_text_with_a_nul_after_its_digits() {
-    for column_type in ["NUMERIC", "INTEGER", "REAL"] {
-        let mut client = Client::new();
-        client.execute_all(&[
-            &format!("CREATE TABLE items(code {column_type}, copy {column_type} AS (code) STORED)"),
-            "INSERT INTO items VALUES ('12' || char(0) || 'abc'), (12)",
-            "UPDATE items SET code = code",
-        ]);
-        for setup in ["SELECT 1", "CREATE INDEX by_code ON items(code)"] {
-            client.execute(setup);
-            let sql =
-                "SELECT hex(code), hex(copy) FROM items WHERE code = '12' || char(0) || 'abc'";
-            assert_eq!(client.execute(sql), "313200616263,313200616263", "{column_type}");
-            assert_eq!(client.execute("SELECT rowid FROM items WHERE code = 12"), "2");
-        }
-    }
+fn comparison_of_a_number_with_a_text_with_a_nul_keeps_its_index_key() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(code, number INTEGER, is_equal AS (code = number))",
+        "CREATE INDEX by_equality ON items(is_equal)",
+        "INSERT INTO items VALUES ('12' || char(0) || 'x', 12)",
+    ]);
+    let sql = "SELECT is_equal FROM items";
+    assert_eq!(client.execute(sql), "1");
 }
 
 #[test]
