@@ -76,6 +76,7 @@ Of 6,000 random queries, 3,165 differed from the query without a window, and now
 | `start of day` ignores the zone of a time without a date | The correction is one line. With it, an index of 0.5.0 on `date(a, 'start of day')` missed the row that a scan found, and `integrity_check` failed. Correcting only queries would make a constant differ from the equal indexed value. The wrong result is only a day of the placeholder date 2000-01-01 |
 | `-0.0` stays a float in a virtual column beside an index that evaluates one, and in the default of an added column for its older rows | A patch converted it, and an index of 0.4.0 on its text then missed the row. So creating such an index brings the float back |
 | A numeric column stops at a NUL. An independent model tester of the operator's tools found it | Any index on a virtual column has the number, and a `STRICT` table could no longer read the row. Correcting only stored columns changes comparisons, which keys and `CHECK`s contain |
+| A virtual JSON column of a subquery with `ORDER BY` and `LIMIT` is JSON beside a window function, and a string without one. In 0.5.0 it was a string in both | Found late by a tester of the correction for windows, and no fix was tried. No stored data depends on it |
 
 A full correction has to rebuild those indexes once, and to record that in each database. SQLite's file has no field for it but the header's reserved bytes, which must be zero.
 The next upgrade of SQLite brings two of these changes, and will need that mechanism.

@@ -54,3 +54,16 @@ fn numeric_column_keeps_a_text_with_a_nul_after_its_digits() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: only the window keeps the subtype")]
+fn json_column_of_a_sorted_subquery_is_the_same_beside_a_window() {
+    let mut client = Client::new();
+    client.execute_all(&["CREATE TABLE items(n, list AS (json_array(n)))", INSERT]);
+    let source = "FROM (SELECT * FROM items ORDER BY n LIMIT 5)";
+    assert_eq!(
+        client.execute(&format!("SELECT json_array(list), count(*) OVER () {source}")),
+        client.execute(&format!("SELECT json_array(list), 1 {source}")),
+        "known issue: only the window keeps the subtype"
+    );
+}
