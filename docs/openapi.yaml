@@ -333,7 +333,7 @@ paths:
     get:
       operationId: getMetrics
       tags: [Monitoring]
-      summary: Get Prometheus metrics; with --private-metrics, the admin token is required
+      summary: Get Prometheus metrics; with --private-metrics, the admin token or the read-only one is required
       security: []
       responses: *text
   /version:

@@ -16,6 +16,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Throttling: spacing in proportion to the refused share](throttling.md)
 - [Damaged objects](damaged-objects.md)
 - [A watermark exposes an outdated manifest](manifest-watermark.md)
+- [A generation exposes a copy of the bucket](bucket-generation.md)
 
 ## Pages and checkpoints
 
@@ -29,6 +30,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Transactions larger than memory](large-transactions.md)
 - [A history of every commit](history.md)
 - [The archive](archive.md)
+- [When an archive is complete](archive-completeness.md)
+- [The retention and the archive belong to the cluster](backup-policy.md)
 - [The write budget and the memory bound](write-budget.md)
 - [One plan for a node's memory](memory-plan.md)
 - [Pacing by demand](pacing.md)
@@ -72,6 +75,10 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [The serial section of one database](hot-database.md)
 - [Tenant isolation](tenant-isolation.md)
 - [Replicas on clients](client-replicas.md)
+- [A Turso push](turso-push.md)
+- [libSQL's frame numbers](libsql-frame-numbers.md)
+- [Defects of replica clients](replica-client-defects.md)
+- [Defects of stock clients](client-defects.md)
 - [Usage totals](usage.md)
 - [The default for foreign keys](foreign-key-default.md)
 - [libSQL's functions and vector indexes](libsql-functions.md)
@@ -83,6 +90,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [A browser's write gets its idempotency key by a redirect](browser-idempotency-key.md)
 - [A Python driver of our own](python-driver.md)
 - [Django's functions in the server](python-django-functions.md)
+- [Repeating the reads of a SQLAlchemy session](python-repeated-reads.md)
 - [Decoding rows in pure Python](python-row-decoding.md)
 
 ## Tests and measurements

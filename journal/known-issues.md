@@ -1,16 +1,26 @@
 # Open bugs and untried leads
 
-[The manual](../docs/known-issues.md) describes each open bug. A test with "known issue" in its expected panic, a strict `xfail`, or a name that starts with "expected failure" asserts the right result, and fails CI once that holds.
+[The README](../README.md#known-issues) describes each open bug. A test with "known issue" in its expected panic, a strict `xfail`, or a name that starts with "expected failure" asserts the right result, and fails CI once that holds.
 
 | Bug | What was tried, and the test |
 |---|---|
+| Deleted last batches; an emptied log bucket; a copy with the original's name; an export without one log bucket | [deleted-last-batches.md](bugs/deleted-last-batches.md), [zones.md](zones.md), [bucket-generation.md](bucket-generation.md), [export-shows-pending-commit.md](bugs/export-shows-pending-commit.md) |
+| A recent fork; the archive after a large takeover, or after a copy is put back | [archive-completeness.md](archive-completeness.md) |
+| Defects of clients | [client-defects.md](client-defects.md), [replica-client-defects.md](replica-client-defects.md), [turso-push.md](turso-push.md), [python-repeated-reads.md](python-repeated-reads.md) |
+| libSQL replicas of an older copy | [libsql-frame-numbers.md](libsql-frame-numbers.md). Only `repair` and a recovery raise `rollback_time_ms`. The adoption of a copy could, and so could an operator's option |
+| A resent write after a refusal | Not tried. `OUTCOME_UNKNOWN` would hide every rate limit from these clients, so the owner should remember the redirect keys that it has refused. `refusal_of_a_resent_write_is_final` |
+| A late usage report | Not tried. A move, or the report's deletion a snapshot period after its log, loses it. The manifest should name the outstanding report. `late_usage_report_outlasts_a_move` |
+| Tokens and clocks | [tokens-and-clocks.md](bugs/tokens-and-clocks.md). A non-author notes that read transactions could confirm each request, at a round trip each |
+| Outages of the main bucket | Not tried. A move's preparation only reads, and unsegmented records have a sixth of the budget. `imbalance-during-main-write-outage`, `commits-during-main-outage` |
+| Silent or replaced stores; handshakes | Not tried. `faults/silent_stores.rs`, `slow_store_gets_a_bounded_number_of_handshakes` |
+| Cursors | Not tried. `drain-beside-cursor`, `steady_slow_reader_gets_all_rows`, `cursor_returns_a_row_within_the_size_limit` |
 | The memory of idle streams | [memory-of-refused-streams.md](bugs/memory-of-refused-streams.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | An index that cannot be imported; imported full-text indexes of floats | [mixed-like-indexes.md](bugs/mixed-like-indexes.md), [stale-full-text-floats.md](bugs/stale-full-text-floats.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](bugs/page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](bugs/late-duplicate-of-a-keyed-read.md) |
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](bugs/four-small-deviations.md) |
 | Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |
-| Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](bugs/quadratic-compilation.md), [alter-column-violation-count.md](bugs/alter-column-violation-count.md), [alter-column-beside-many-orphans.md](bugs/alter-column-beside-many-orphans.md) |
+| `ALTER COLUMN` beside orphans | [alter-column-violation-count.md](bugs/alter-column-violation-count.md), [alter-column-beside-many-orphans.md](bugs/alter-column-beside-many-orphans.md) |
 | Shedding after throttling | [slow-node-after-a-stall.md](bugs/slow-node-after-a-stall.md) |
 | A takeover after moves | Planned moves may fill half of the limit on inherited bytes, and only a snapshot frees it. Seed 17 of `takeover-behind-checkpoints` had such a move. `takeover-after-moves` forces one |
 | Hangs above 2 MiB, or of most requests | [one-failure-rule.md](one-failure-rule.md). Larger probes would fill a slow link, and any success ends a check |
@@ -31,6 +41,9 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
+- `three-slow-nodes` fails in 4 of its first 36 seeds: the slow node is found after 1.8 s, and sheds for over 1.2 s. Its rate in 0.5.0 was not measured.
+- A `repair` that gives up a deletion and a creation of one name may let the later tenant's external token open the earlier database.
+- The sweep of probes lists all of `log/` on S3 Express. If all GETs to one log store fail, a sealer can wait 3 s for its identity.
 - A node whose backlog filled its link was once [fenced after a stall](bugs/slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
 - A token secret that was replaced under 0.2.0 is never recorded as retired.
 - After stalls on links of 1.8 times the demand, writes once waited 30 s while the links were not full. `is_fast` passes without samples, so a slow node may return while it ignores them.
