@@ -6,8 +6,8 @@
 
 **Cause.** A shard's 1.5 s began before it waited for one of 32 permits to stop. Later shards got their permit after that deadline, and aborted at once.
 
-**Fix.** Only the suspensions and the pauses between them use up that time, and no wait for a permit, a snapshot or the receiver.
+**Fix.** That time begins with the shard's first permit, and the attempt that may abort always lasts 200 ms. [A first fix](gaps-in-the-new-guards.md) counted no later wait for a permit either, and was too slow.
 
 **Test.** The simulator's `slow-drain-beside-transactions`.
 
-**Cost.** A drain beside open transactions takes longer, up to its limit of 15 s.
+**Cost.** A drain beside open transactions takes longer, by up to 200 ms for each 32 shards.

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::{Exemption, MemoryBudget, Reservation, attach_reservation};
+use crate::connection::set_authenticated;
 use crate::error::ApiError;
 use crate::limits::{
     CHUNK_BYTES, MAX_CONTROL_REQUEST_BYTES, MAX_REQUEST_BYTES, REFUSED_BODY_TIMEOUT,
@@ -227,7 +228,10 @@ impl SqlBody {
 /// Reads a body without SQL, which is small.
 pub async fn read_control_body(body: Body) -> Result<Vec<u8>, ApiError> {
     let mut buffer = RequestBuffer::new_control();
+    // No database's budget counts it, so its connection stays in the `OverheadPool`.
+    let is_authenticated = set_authenticated(false);
     fill_buffer(&mut buffer, &mut BodyReader::new(body)).await?;
+    set_authenticated(is_authenticated);
     Ok(buffer.into_parts().0)
 }
 

@@ -52,7 +52,8 @@ fn get_only_header<'a>(
 }
 
 fn find_host_label<'a>(host: &'a str, domain: &str) -> Option<&'a str> {
-    let host = host.rsplit_once(':').map_or(host, |(host, _port)| host);
+    let (host, port) = host.split_once(':').unwrap_or((host, ""));
+    port.bytes().all(|byte| byte.is_ascii_digit()).then_some(())?;
     let (label, parent) = host.trim_end_matches('.').split_once('.')?;
     parent.eq_ignore_ascii_case(domain.trim_matches('.')).then_some(label)
 }
@@ -97,6 +98,14 @@ mod tests {
         let headers = [("host", "b.db.example.com")];
         assert_eq!(select_name("http://a.db.example.com:80/v2/pipeline", &headers).unwrap(), "a");
         assert_eq!(select_name("http://a.com/", &headers).unwrap_err(), "DATABASE_NOT_SELECTED");
+    }
+
+    #[test]
+    fn text_after_a_colon_must_be_a_port() {
+        let target = "http://a.db.example.com:x@b.db.example.com/";
+        assert_eq!(select_name(target, &[]).unwrap_err(), "DATABASE_NOT_SELECTED");
+        let headers = [("host", "a.db.example.com:80, b.db.example.com")];
+        assert_eq!(select_name("/", &headers).unwrap_err(), "DATABASE_NOT_SELECTED");
     }
 
     #[test]

@@ -100,3 +100,31 @@ async fn redirected_serverless_client_keeps_its_session_after_a_refusal() {
         "{body}"
     );
 }
+
+/// The serverless client appends a probe to each statement. A redirected cursor would not stream.
+#[tokio::test(flavor = "multi_thread")]
+async fn query_with_a_probe_inside_a_transaction_is_not_redirected() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let begin = json!({"requests": [{"type": "execute", "stmt": {"sql": "BEGIN"}}]});
+    let response = client.post_json("/db/app/v3/pipeline", &begin).await.unwrap();
+    let steps = ["SELECT * FROM items", "SELECT 1"].map(|sql| json!({"stmt": {"sql": sql}}));
+    let body = json!({"baton": response.parse_json().unwrap()["baton"], "batch": {"steps": steps}});
+    let response =
+        client.send_request("POST", "/db/app/v3/cursor", &[DENO_AGENT], body.to_string());
+    assert_eq!(response.await.unwrap().status, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a delayed attempt commits after its repetition's refusal")]
+async fn refusal_of_a_resent_write_is_final() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let query = fetch_redirect(&client, &[DENO_AGENT]).await;
+    configure_database(&client, json!({"block_writes": true})).await;
+    let refusal = post_sql(&client, &query, &[DENO_AGENT], INSERT).await.parse_json().unwrap();
+    configure_database(&client, json!({"block_writes": false})).await;
+    post_sql(&client, &query, &[DENO_AGENT], INSERT).await;
+    assert!(
+        refusal["code"] == "OUTCOME_UNKNOWN" || count_items(&client).await == 0,
+        "known issue: a delayed attempt commits after its repetition's refusal"
+    );
+}

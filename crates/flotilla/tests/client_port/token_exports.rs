@@ -62,3 +62,16 @@ async fn dumps_of_one_database_leave_a_slot_to_others() {
     tenant.send_request("GET", "/db/other/dump", &[], "").await.unwrap().require_success().unwrap();
     assert!(!dumps.iter().any(JoinHandle::is_finished));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_ends_a_queued_dump() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    client.execute_sql("app", &SLOW_SCHEMA).await.unwrap();
+    let dumps = [start_slow_dump(&client).await, start_slow_dump(&client).await];
+    // No metric shows the arrival of the second.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    client.post_json("/v1/namespaces/app/cancel", &json!({})).await.unwrap();
+    for dump in dumps {
+        check_error(&dump.await.unwrap(), 503, "TRANSFER_CANCELLED");
+    }
+}

@@ -43,12 +43,16 @@ async fn error_for_a_malformed_body_quotes_a_bounded_part_of_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn connections_without_a_token_hold_bounded_memory() {
+async fn connections_outside_the_budgets_hold_bounded_memory() {
     const CONNECTION_COUNT: usize = 8000;
     flotilla_system::reserve_descriptors();
     let padding = "x".repeat(62_000);
     let head = "POST /db/app/v3/pipeline HTTP/1.1\r\nhost: a\r\n";
+    let token = format!("authorization: Bearer {}\r\n", flotilla_testkit::ADMIN_TOKEN);
+    let spaces = " ".repeat(62_000);
     for input in [
+        format!("{head}{token}x-padding:{spaces}x\r\ncontent-length: 9\r\n\r\n"),
+        format!("POST /db/app/pull-updates HTTP/1.1\r\n{token}content-length: 9\r\n\r\n"),
         format!("{head}x-padding: {padding}"),
         format!("{head}x-padding: {padding}\r\ncontent-length: 1000000\r\n\r\n{padding}"),
     ] {

@@ -127,8 +127,7 @@ impl Node {
         let mut snapshot_lock = suspend_snapshots().await;
         self.prepare_target(&shard, target, reason).await?;
 
-        // The waits for a permit and for the target do not count, since transactions begin during them.
-        let mut remaining_time = timeout;
+        let mut deadline = None;
         let Range { start, end } = SUSPENSION_TIME_RANGE;
         let suspension_time = (self.context.log.get_latency() * SUSPENSION_LOG_LATENCIES)
             .clamp(start, end)
@@ -143,11 +142,15 @@ impl Node {
             self.prepare_target(&shard, target, reason).await?;
             let start_time = runtime.get_monotonic_time();
             retry_delay *= 2;
-            // The last attempt may abort transactions, so it needs at least the longest suspension.
-            let is_last_attempt = suspension_time + retry_delay + end >= remaining_time;
+            let deadline = *deadline.get_or_insert(start_time + timeout);
+            // The last attempt may abort transactions, so it needs the longest suspension, even if its permit is late.
+            let is_last_attempt = start_time + suspension_time + retry_delay + end >= deadline;
             let may_abort =
                 is_last_attempt && matches!(reason, MoveReason::Drain | MoveReason::Shed);
-            let end_time = start_time + if may_abort { remaining_time } else { suspension_time };
+            let end_time = match may_abort {
+                true => deadline.max(start_time + end.min(timeout)),
+                false => start_time + suspension_time,
+            };
             if self.stop_between_transactions(&shard, end_time, may_abort).await {
                 break (permit, start_time);
             } else if is_last_attempt {
@@ -156,7 +159,6 @@ impl Node {
             // A running request may wait for the write budget, and so for a snapshot.
             drop((permit, snapshot_lock));
             runtime.sleep(retry_delay).await;
-            remaining_time -= suspension_time + retry_delay;
             snapshot_lock = suspend_snapshots().await;
         };
         let grant = shard.create_grant().await;

@@ -23,7 +23,7 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::http::HttpService;
-use super::overhead::set_authenticated;
+use super::overhead::{get_input_bytes, is_authenticated, set_authenticated};
 use super::socket::{ClientSocket, Phase, SocketStatus};
 use crate::limits::CHUNK_BYTES;
 
@@ -45,9 +45,12 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
         // Hyper can be pending between its last response and the close, so such a connection stays with it.
         let may_close = &AtomicBool::new(false);
         let has_large_head = &AtomicBool::new(false);
+        let unread_bytes = socket.get_unread_bytes();
         let service = service_fn(|request: Request<Incoming>| {
             set_authenticated(false);
-            has_large_head.fetch_or(measure_head(&request) > MAX_SMALL_HEAD_BYTES, Relaxed);
+            // The parsed head would lack its whitespace.
+            let head_bytes = unread_bytes + get_input_bytes();
+            has_large_head.fetch_or(head_bytes > MAX_SMALL_HEAD_BYTES, Relaxed);
             let mut options = request.headers().get_all(CONNECTION).iter();
             let is_persistent = request.version() == Version::HTTP_11
                 && options.all(|option| option.as_bytes().eq_ignore_ascii_case(b"keep-alive"));
@@ -79,7 +82,8 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
             }
             Poll::Pending => Poll::Pending,
         });
-        let is_counted_elsewhere = || status.is_serving() && !has_large_head.load(Relaxed);
+        let is_counted_elsewhere =
+            || is_authenticated() && status.is_serving() && !has_large_head.load(Relaxed);
         let wait_until_idle = Box::pin(self.close_idle.run_until_cancelled(wait_until_idle));
         let result =
             match self.overhead_pool.run_connection(wait_until_idle, is_counted_elsewhere).await? {
@@ -101,12 +105,6 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
             };
         result.map(|()| None).map_err(io::Error::other)
     }
-}
-
-fn measure_head(request: &Request<Incoming>) -> usize {
-    let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
-    let headers = request.headers().iter();
-    target_bytes + headers.map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
 }
 
 /// A request body that clears `SocketStatus::has_unread_body` at its end.

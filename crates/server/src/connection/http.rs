@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 
-use super::overhead::{OverheadPool, record_input};
+use super::overhead::{OverheadPool, get_input_bytes, record_input};
 use super::small_requests::{parse_head, read_input, read_request, write_response};
 use super::socket::{ClientSocket, Phase, SocketStatus};
 use crate::limits::SOCKET_TIMEOUT;
@@ -66,10 +66,15 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
         // It lasts for all requests, since the token's lock is shared by the whole node.
         let mut close_idle = pin!(self.close_idle.wait_until_cancelled());
         loop {
-            let input = tokio::select! {
-                biased;
-                input = read_input(&mut socket) => input?,
-                () = &mut close_idle => break,
+            let input = {
+                // TLS can buffer input that yields no plaintext.
+                let (input, has_no_input) =
+                    (pin!(read_input(&mut socket)), || get_input_bytes() == 0);
+                tokio::select! {
+                    biased;
+                    input = self.overhead_pool.run_connection(input, has_no_input) => input??,
+                    () = &mut close_idle => break,
+                }
             };
             if input.is_empty() {
                 break;

@@ -20,7 +20,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-pub use overhead::{OverheadPool, set_authenticated};
+pub use overhead::{OverheadPool, is_authenticated, set_authenticated};
 pub use tls::load_tls_acceptor;
 
 use crate::budget::MemoryBudget;

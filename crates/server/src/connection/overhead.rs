@@ -33,9 +33,18 @@ pub fn record_input(input: &[u8]) {
     let _ = USAGE.try_with(|usage| usage.input_bytes.update(|count| count + input.len()));
 }
 
-/// Records whether the current request of the calling task's connection has shown a valid token.
-pub fn set_authenticated(is_authenticated: bool) {
-    let _ = USAGE.try_with(|usage| usage.is_authenticated.set(is_authenticated));
+/// Records whether the current request of the calling task's connection has shown a valid token. Returns the previous value.
+pub fn set_authenticated(is_authenticated: bool) -> bool {
+    USAGE.try_with(|usage| usage.is_authenticated.replace(is_authenticated)).unwrap_or(false)
+}
+
+/// Call it, and `get_input_bytes`, only inside of `run_connection`.
+pub fn is_authenticated() -> bool {
+    USAGE.with(|usage| usage.is_authenticated.get())
+}
+
+pub fn get_input_bytes() -> usize {
+    USAGE.with(|usage| usage.input_bytes.get())
 }
 
 #[derive(Default)]
@@ -55,12 +64,12 @@ struct PoolEntry<'a> {
 }
 
 impl OverheadPool {
-    /// Runs `future`, which serves one connection. While it waits, the pool counts it, unless it is authenticated and
-    /// `is_counted_elsewhere`. A full pool ends its oldest futures with an error, since a legitimate client is quick.
+    /// Runs `future`, which serves one connection. While it waits, the pool counts it, unless it `is_exempt`.
+    /// A full pool ends its oldest futures with an error, since a legitimate client is quick.
     pub async fn run_connection<T>(
         &self,
         mut future: impl Future<Output = T> + Unpin,
-        is_counted_elsewhere: impl Fn() -> bool,
+        is_exempt: impl Fn() -> bool,
     ) -> io::Result<T> {
         let mut entry = None::<PoolEntry>;
         let poll_connection = poll_fn(|context| {
@@ -71,13 +80,11 @@ impl OverheadPool {
             if let Poll::Ready(output) = future.poll_unpin(context) {
                 return Poll::Ready(Ok(output));
             }
-            let (input_bytes, is_authenticated) =
-                USAGE.with(|usage| (usage.input_bytes.get(), usage.is_authenticated.get()));
-            if is_authenticated && is_counted_elsewhere() {
+            if is_exempt() {
                 entry = None;
             } else {
                 // A buffer that grows by doubling has up to twice the size of its content, beside its predecessors.
-                let byte_count = BASE_BYTES + 3 * input_bytes.min(MAX_BUFFERED_INPUT_BYTES);
+                let byte_count = BASE_BYTES + 3 * get_input_bytes().min(MAX_BUFFERED_INPUT_BYTES);
                 entry.get_or_insert_with(|| self.add_entry(context.waker())).resize(byte_count);
             }
             Poll::Pending
@@ -137,7 +144,7 @@ mod tests {
                 record_input(&vec![0; input_bytes]);
                 pending::<()>().await;
             };
-            Box::pin(pool.run_connection(Box::pin(connection), || true))
+            Box::pin(pool.run_connection(Box::pin(connection), super::is_authenticated))
         };
         let mut connections = vec![start_connection(true, 0)];
         connections.extend((0..MAX_TOTAL_BYTES / BASE_BYTES).map(|_| start_connection(false, 0)));

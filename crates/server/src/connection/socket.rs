@@ -111,6 +111,10 @@ impl<S> ClientSocket<S> {
         }
     }
 
+    pub fn get_unread_bytes(&self) -> usize {
+        self.unread_input.len()
+    }
+
     /// Lets the next reads return `input` again.
     pub fn unread_input(&mut self, input: Bytes) {
         if !self.unread_input.is_empty() {

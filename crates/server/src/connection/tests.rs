@@ -284,3 +284,34 @@ fn pipeline_without_a_database_name_is_left_to_hyper() {
     };
     assert_eq!((is_bypassed("shop"), is_bypassed("")), (true, false));
 }
+
+/// Like TLS with an incomplete handshake message, its reads consume input and yield nothing.
+struct BufferingReader;
+
+impl tokio::io::AsyncRead for BufferingReader {
+    fn poll_read(
+        self: std::pin::Pin<&mut Self>,
+        _: &mut std::task::Context,
+        _: &mut tokio::io::ReadBuf,
+    ) -> Poll<std::io::Result<()>> {
+        super::overhead::record_input(&[0; 60_000]);
+        Poll::Pending
+    }
+}
+
+#[tokio::test]
+async fn idle_connections_that_buffer_input_are_evicted() {
+    let token = CancellationToken::new();
+    let service = HttpService {
+        handle_request: echo_request,
+        is_fenced: &|| false,
+        stop_accepting: &token,
+        close_idle: &token,
+        overhead_pool: &Default::default(),
+    };
+    let serve_stream =
+        |_| Box::pin(service.serve_stream(tokio::io::join(BufferingReader, tokio::io::sink())));
+    let connections = futures::future::select_all((0..1000).map(serve_stream));
+    let (result, ..) = timeout(Duration::from_secs(60), connections).await.unwrap();
+    assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::OutOfMemory);
+}

@@ -76,7 +76,9 @@ fn normalize_path(uri: &mut Uri) {
     if uri.path().contains("//") {
         let segments: Vec<&str> = uri.path().split('/').filter(|text| !text.is_empty()).collect();
         let query = uri.query().map(|query| format!("?{query}")).unwrap_or_default();
-        if let Ok(normalized_uri) = format!("/{}{query}", segments.join("/")).parse() {
+        let mut parts = uri.clone().into_parts();
+        parts.path_and_query = format!("/{}{query}", segments.join("/")).parse().ok();
+        if let Ok(normalized_uri) = Uri::from_parts(parts) {
             *uri = normalized_uri;
         }
     }
@@ -152,6 +154,13 @@ mod tests {
         let (routes_text, _) = debug_text.split_once("fallback_router").unwrap();
         let routed_paths = routes_text.split('"').filter(|text| text.starts_with('/')).collect();
         assert_eq!(documented_paths, routed_paths);
+    }
+
+    #[test]
+    fn normalized_path_keeps_its_host() {
+        let mut uri = "http://a.example.com//v1/execute?b".parse().unwrap();
+        normalize_path(&mut uri);
+        assert_eq!(uri, "http://a.example.com/v1/execute?b");
     }
 
     #[test]

@@ -36,6 +36,7 @@ use tungstenite::handshake::server::create_response_with_body;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, OpCode};
 
 use crate::clients::SocketClient;
+use crate::connection::is_authenticated;
 use crate::error::ApiError;
 use crate::limits::LINGER_TIMEOUT;
 use crate::selection::select_database;
@@ -88,7 +89,9 @@ pub async fn upgrade_connection(
             idle_transaction_count: watch::Sender::new(0),
         };
         let serving = pin!(serve_socket(Arc::new(context), upgrade));
-        if let Err(error) = state.overhead_pool.run_connection(serving, || true).await.flatten() {
+        if let Err(error) =
+            state.overhead_pool.run_connection(serving, is_authenticated).await.flatten()
+        {
             tracing::debug!(%error, "a WebSocket connection failed");
         }
     });

@@ -124,22 +124,28 @@ impl CursorTable {
         let mut entries = self.0.lock();
         let mut counts = BTreeMap::from([(volume_id, 0)]);
         entries.values().for_each(|entry| *counts.entry(entry.cursor.volume_id).or_default() += 1);
-        let open_cursors =
-            entries.values().map(|entry| &entry.cursor).filter(|cursor| !cursor.is_closed());
-        let open_count = open_cursors.clone().count();
-        if counts[&volume_id] >= MAX_CURSORS_PER_DATABASE
-            || entries.len() - open_count >= MAX_CURSOR_COUNT
-        {
+        if counts[&volume_id] >= MAX_CURSORS_PER_DATABASE {
             return None;
         }
-        if open_count >= MAX_CURSOR_COUNT {
-            let evicted_cursor = open_cursors
+        // The open cursors have a limit, and so have the closed ones that still run.
+        for is_closed in [true, false] {
+            let cursors = entries.values().map(|entry| &entry.cursor);
+            let cursors = cursors.filter(|cursor| cursor.is_closed() == is_closed);
+            if cursors.clone().count() < MAX_CURSOR_COUNT {
+                continue;
+            }
+            let evicted_cursor = cursors
+                .filter(|cursor| !cursor.interruption.is_cancelled())
                 .filter(|cursor| counts[&cursor.volume_id] > counts[&volume_id] + 1)
                 .max_by_key(|cursor| {
                     let last_fetch_time = cursor.state.borrow().last_fetch_time;
                     (counts[&cursor.volume_id], std::cmp::Reverse(last_fetch_time))
-                });
-            evicted_cursor?.close();
+                })?;
+            if is_closed {
+                evicted_cursor.abort()
+            } else {
+                evicted_cursor.close()
+            }
             remove_ended_entries(&mut entries);
         }
         // Random, so that the id of a cursor of an earlier owner matches nothing.

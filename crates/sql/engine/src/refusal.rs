@@ -15,6 +15,7 @@ use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserializer, Serialize};
 
 use crate::baton::{ABORT_PREFIX, Baton, decode_transaction_baton, mark_transaction_as_aborted};
+use crate::execution::AUTOCOMMIT_PROBE;
 use crate::plan::{Plan, decode_pipeline};
 use crate::sql::{StatementKind, split_statements};
 use crate::{Endpoint, SessionState};
@@ -152,12 +153,14 @@ fn may_commit(endpoint: Endpoint, body: &[u8]) -> bool {
     let Some(pipeline) = (body.len() <= MAX_DECODED_BYTES).then(decode_body).flatten() else {
         return true;
     };
-    let mut sources = pipeline.requests.iter().flat_map(|request| match request {
+    let sources = pipeline.requests.iter().flat_map(|request| match request {
         StreamRequest::Execute(statement) => vec![&statement.sql],
         StreamRequest::Sequence(source) => vec![source],
         StreamRequest::Batch(steps) => steps.iter().map(|step| &step.statement.sql).collect(),
         _ => Vec::new(),
     });
+    let mut sources = sources
+        .filter(|source| !matches!(source, SqlSource::Text(text) if &**text == AUTOCOMMIT_PROBE));
     match (sources.next(), sources.next()) {
         (None, _) => false,
         (Some(SqlSource::Text(text)), None) => {

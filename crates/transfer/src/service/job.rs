@@ -30,6 +30,8 @@ pub(super) struct Job {
     pub process_runtime: Runtime,
     executor: Arc<dyn RequestExecutor>,
     credential: Credential,
+    /// Precedes the wait for permits.
+    arrival_time: Duration,
     start_time: Duration,
     heap_budget: Arc<MemoryBudget>,
     /// The error with which the owner has stopped the transfer.
@@ -59,6 +61,7 @@ impl Transfers {
         credential: Credential,
         kind: TransferKind<'_>,
     ) -> Result<JobGuard, TransferError> {
+        let arrival_time = self.runtime.get_monotonic_time();
         let permits = self.admission.acquire_permits(&self.runtime, kind).await?;
         let job = Arc::new(Job {
             runtime: self.runtime.create_child(),
@@ -66,6 +69,7 @@ impl Transfers {
             process_runtime: self.runtime.clone(),
             executor,
             credential,
+            arrival_time,
             start_time: self.runtime.get_monotonic_time(),
             heap_budget: self.heap_budget.clone(),
             refusal: watch::Sender::default(),
@@ -153,13 +157,13 @@ impl Job {
     pub fn supervise_export(self: &Arc<Self>, database: DatabaseName) {
         use ErrorCode::{AuthInvalid, Blocked, DatabaseNotFound, TransferCancelled, Unauthorized};
         // It must not keep the permits of a job that has ended.
-        let (job, runtime, start_time) =
-            (Arc::downgrade(self), self.runtime.clone(), self.start_time);
+        let (job, runtime, arrival_time) =
+            (Arc::downgrade(self), self.runtime.clone(), self.arrival_time);
         self.runtime.spawn(Pool::Background, async move {
             loop {
                 runtime.sleep(ACCESS_CHECK_INTERVAL).await;
                 let operation =
-                    Operation::CheckExport { elapsed_time: runtime.get_elapsed_time(start_time) };
+                    Operation::CheckExport { elapsed_time: runtime.get_elapsed_time(arrival_time) };
                 let send_request =
                     |job: Arc<Self>| job.send_request(&database, operation, Bytes::new());
                 let Some(request) = job.upgrade().map(send_request) else { return };

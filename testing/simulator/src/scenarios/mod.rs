@@ -308,6 +308,8 @@ pub enum Scenario {
     MovesBetweenTransactions,
     /// A drain takes seconds, beside transactions of 100 ms.
     SlowDrainBesideTransactions,
+    /// A node drains beside hundreds of transactions that never end.
+    DrainBesideOpenTransactions,
     /// A node joins while some shards have transactions that stay open.
     JoinBesideOpenTransactions,
     /// Kills, returns, restarts, a store outage and twice the load, on links of 1.3 to 10 times the demand.
@@ -358,6 +360,8 @@ pub enum Scenario {
     UsageThroughCatalog,
     /// A takeover cannot read the usage report of the killed node.
     HangingUsageReport,
+    /// The successor of a killed node drains before it has read the usage report.
+    DrainBeforeUsageReport,
     /// A drain leaves shards to a takeover.
     UsageOfIncompleteDrain,
     /// A forwarded read runs twice.
@@ -841,6 +845,9 @@ impl Scenario {
             Self::MissesBesideReplays => page_fetches::run_misses_beside_replays().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
+            Self::DrainBesideOpenTransactions => {
+                transactions::run_drain_beside_open_transactions().await
+            }
             Self::SlowDrainBesideTransactions => {
                 transactions::run_slow_drain_beside_transactions().await
             }
@@ -863,7 +870,8 @@ impl Scenario {
             Self::SlowRepairDuringDrain => idle_databases::run_slow_repair_during_drain().await,
             Self::ScanOfIdleDatabases => idle_databases::run_scan_of_idle_databases().await,
             Self::ReadsOfIdleDatabases => usage::run_reads_of_idle_databases().await,
-            Self::HangingUsageReport => usage::run_hanging_usage_report().await,
+            Self::HangingUsageReport => usage::run_hanging_usage_report(false).await,
+            Self::DrainBeforeUsageReport => usage::run_hanging_usage_report(true).await,
             Self::UsageOfIncompleteDrain => usage::run_usage_of_incomplete_drain().await,
             Self::UsageOfRepeatedRead => usage::run_usage_of_repeated_read().await,
             Self::TransfersOfKilledNode => abandoned_work::run_transfers_of_killed_node().await,

@@ -71,6 +71,20 @@ pub async fn run_independent_transactions() -> Result<(), Failure> {
     .await
 }
 
+/// Most shards of a draining node have a transaction that never ends. Their waits must overlap.
+pub async fn run_drain_beside_open_transactions() -> Result<(), Failure> {
+    const DATABASE_COUNT: usize = 1024;
+    run_script(ClusterConfig::new(2, 512, DATABASE_COUNT), async |cluster| {
+        let begin_transaction = async |database| {
+            execute_request(cluster, &get_database_name(database), &Value::Null, "BEGIN").await
+        };
+        try_join_all((0..DATABASE_COUNT).map(begin_transaction)).await?;
+        let ((), duration) = measure_duration(cluster.machines[1].shut_down()).await;
+        require(duration < Duration::from_secs(5), || format!("the drain took {duration:?}"))
+    })
+    .await
+}
+
 /// Each claim takes 300 ms longer, so most shards wait for over 1.5 s before their turn to stop.
 pub async fn run_slow_drain_beside_transactions() -> Result<(), Failure> {
     const DATABASE_COUNT: usize = 64;

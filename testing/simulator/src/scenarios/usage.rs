@@ -81,8 +81,10 @@ pub async fn run_reads_of_idle_databases() -> Result<(), Failure> {
 
 /// The reads of reports hang, and no other request. The successor of a killed node still serves, and adds the report
 /// to its own counts once that arrives.
-pub async fn run_hanging_usage_report() -> Result<(), Failure> {
-    let (cluster, names) = create_catalog(2, |_| {}).await?;
+pub async fn run_hanging_usage_report(drains_successor: bool) -> Result<(), Failure> {
+    // A report is deleted one snapshot period after its log, which the hang must not outlast.
+    let (cluster, names) =
+        create_catalog(2, |config| config.snapshot_period = Duration::from_secs(10)).await?;
     cluster.start_machines(2).await?;
     let mut expected = list_request_counts(&cluster).await?;
     for name in [&names[..], &names].concat() {
@@ -96,6 +98,10 @@ pub async fn run_hanging_usage_report() -> Result<(), Failure> {
     let (result, duration) = measure_duration(execute_sql(&cluster, &names[0], "SELECT 1")).await;
     result?;
     require_duration("the takeover", duration, Duration::from_secs(5))?;
+    if drains_successor {
+        owner.machine.start();
+        cluster.machines[1 - owner.index].shut_down().await;
+    }
     drop(held_reads);
     sleep(Duration::from_secs(1)).await;
     execute_sql(&cluster, &names[0], "SELECT 1").await?;

@@ -1,6 +1,6 @@
 use flotilla_simulator::Scenario;
 
-use crate::count_failures;
+use crate::{assert_seeds_pass, count_failures};
 
 #[test]
 #[should_panic(expected = "known issue: a drain ends a cursor")]
@@ -14,4 +14,16 @@ fn cursor_outlasts_a_drain_of_its_owner() {
 fn databases_answer_under_uneven_load_while_the_main_bucket_refuses_writes() {
     let failure_count = count_failures(Scenario::ImbalanceDuringMainWriteOutage, 3, "a read took");
     assert_eq!(failure_count, 0, "known issue: balancing stops shards that nobody can claim");
+}
+
+#[test]
+fn drain_waits_for_the_transactions_of_all_shards_at_once() {
+    assert_seeds_pass(Scenario::DrainBesideOpenTransactions, 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: only the first successor reads a late usage report")]
+fn late_usage_report_outlasts_a_move() {
+    let failure_count = count_failures(Scenario::DrainBeforeUsageReport, 2, "the request counts");
+    assert_eq!(failure_count, 0, "known issue: only the first successor reads a late usage report");
 }

@@ -31,6 +31,7 @@ use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};
 use self::restart::RestartPoint;
+pub(crate) use self::statement::AUTOCOMMIT_PROBE;
 use self::turso_push::TursoPush;
 pub(crate) use self::turso_push::UnreadPushes;
 use crate::baton::{Baton, generate_stream_id};

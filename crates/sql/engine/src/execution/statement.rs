@@ -17,7 +17,7 @@ use crate::{ErrorCode, SqlError, VolumeError};
 /// The length up to which a text is examined after the deadline, in case it is a ROLLBACK.
 pub(super) const MAX_ROLLBACK_BYTES: usize = 256;
 /// A cursor has no `get_autocommit`, so clients send this under the condition `is_autocommit`. A rate limit spares it.
-const AUTOCOMMIT_PROBE: &str = "SELECT 1";
+pub(crate) const AUTOCOMMIT_PROBE: &str = "SELECT 1";
 /// `db migrate` sends this between the files of one transaction.
 const DROPPED_PARENT_CHECK: &str = "PRAGMA dropped_parent_check";
 /// The errors of a BEGIN that its client cannot foresee.

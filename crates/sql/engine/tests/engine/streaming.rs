@@ -278,3 +278,15 @@ fn closed_cursor_of_a_transaction_counts_until_its_statement_ends() {
     client.advance_clock_until(|| !client.engine.has_open_cursor(&[client.volume.get_id()]));
     assert!(is_streamed());
 }
+
+#[test]
+fn closed_cursors_of_transactions_leave_room_for_another_database() {
+    let client = Client::with_table();
+    let open_reader = |database_id: u128, statements: &[&str]| {
+        Reader::open(&mut client.open_database(database_id), statements)
+    };
+    for index in 0..128 {
+        open_reader(index / 16, &["BEGIN", &build_stalling_query()]).close();
+    }
+    assert!(open_reader(8, &[&build_query(200)]).position.is_some());
+}

@@ -1,0 +1,14 @@
+# Eight gaps in the guards that followed 0.5.0
+
+**Found by** two independent model testers of those fixes, before a release.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| 15,000 heads with 62,000 spaces and a revoked token took 1,811 MiB, and other tenants got 429. 0.5.0 has it | The parsed head lacks its whitespace, and no budget counts a pull's body | The bytes that were read measure the head. A body without SQL keeps its connection in the pool | `connections_outside_the_budgets_hold_bounded_memory` |
+| Unfinished TLS messages held 94 KB for each connection | TLS buffered them while the connection counted as idle | The pool counts an idle connection that has read input | `idle_connections_that_buffer_input_are_evicted` |
+| 128 closed cursors of transactions stopped all streaming | Nothing evicted closed cursors | They are aborted by the rule that closes open ones | `closed_cursors_of_transactions_leave_room_for_another_database` |
+| A drain beside 3,000 open transactions took 15 s, not 3.3 s | Each shard held one of 32 permits for 0.9 s | A shard's 1.5 s start with its first permit, and a late last attempt has 200 ms | `drain-beside-open-transactions` |
+| `db cancel` missed queued dumps | Their age began after the queue | It begins at their arrival | `cancellation_ends_a_queued_dump` |
+| `http://a.DOMAIN:x@b.DOMAIN/` selected `a` | Any text after a colon counted as a port | A port has only digits | `text_after_a_colon_must_be_a_port` |
+| With `//` in its path, an absolute target lost to `Host`. 0.5.0 has it | The normalization dropped the authority | It replaces only the path | `normalized_path_keeps_its_host` |
+| Under Deno, a serverless query in a transaction did not stream | The client's probe counted as a second statement, so the request was redirected to a key | The probe is ignored | `query_with_a_probe_inside_a_transaction_is_not_redirected` |
