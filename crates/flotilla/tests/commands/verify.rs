@@ -1,9 +1,12 @@
 //! Damage to the objects that no claim reads: batches of a log that is not sealed, receipt files, and the history.
 
 use anyhow::ensure;
+use flotilla_format::keys::format_manifest_key;
+use flotilla_format::{Manifest, NodeRecord, ShardId, StoredFormat};
 use flotilla_testkit::{build_pipeline, wait_until};
 
 use crate::damage_fixture::{Fixture, LATE_UPLOAD_TIME, NEIGHBOUR, VICTIM, flip_last_byte};
+use crate::fixture::write_objects;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deleted_batch_of_a_log_that_is_not_sealed_fails_verify_and_export() {
@@ -192,4 +195,49 @@ async fn verify_finds_missing_packs_that_only_a_record_of_the_history_names() {
         expect_all_problems(&fixture, " --history 1h", &packs).await;
     };
     tokio::join!(check_history(false), check_history(true));
+}
+
+/// Release 0.5.0 stored no horizon, and its segments expired slightly ahead of the start times in the manifests.
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_accepts_segments_that_have_expired_without_a_horizon() {
+    let fixture = Fixture::start_with_snapshots("50ms", "200ms").await;
+    let (harness, command) = (&fixture.harness, "verify --store STORE --history 1h");
+    let write_retired_segments = async || {
+        for _ in 0..3 {
+            fixture.insert_row(VICTIM).await;
+            // A revocation waits for a snapshot.
+            let revocation = format!("token revoke {}", fixture.names[VICTIM]);
+            harness.run_command(&revocation).await.expect_success();
+        }
+        tokio::time::sleep(LATE_UPLOAD_TIME).await;
+        let keys = fixture.list_keys("segments").await;
+        let check_retirement = async || {
+            for key in fixture.list_keys("nodes").await {
+                let record = NodeRecord::decode(&fixture.read_object(&key).await)?;
+                ensure!(record.segments.is_empty(), "{record:?}");
+            }
+            Ok(())
+        };
+        wait_until("all segments have retired", check_retirement).await.unwrap();
+        keys
+    };
+    let read_manifest = async |shard| {
+        Manifest::decode(&fixture.read_object(&format_manifest_key(ShardId(shard))).await).unwrap()
+    };
+    let expired_keys = write_retired_segments().await;
+    let mut start_times_ms = Vec::new();
+    for (shard, lag_ms) in [(0, 1), (1, 0)] {
+        start_times_ms.push(read_manifest(shard).await.history.steps.get_end_time_ms() - lag_ms);
+    }
+    write_retired_segments().await;
+    fixture.kill_node().await;
+    for (shard, start_time_ms) in (0..).zip(start_times_ms) {
+        let mut manifest = read_manifest(shard).await;
+        manifest.history.start_time_ms = start_time_ms;
+        write_objects(harness, [(&format_manifest_key(ShardId(shard)), &manifest.encode())]).await;
+    }
+    fixture.delete_objects(&expired_keys).await;
+    harness.run_command(command).await.expect_success();
+    fixture.delete_objects(&fixture.list_keys("segments").await).await;
+    harness.run_command(command).await.expect_failure(4, "is damaged");
 }

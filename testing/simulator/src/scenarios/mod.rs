@@ -84,6 +84,14 @@ pub enum Scenario {
     RecoveryBesideExpiry,
     /// Earlier states before an owner's clock was ten minutes behind.
     RestoresBeforeSlowClock,
+    /// A recovery to a time that has expired in an archive without a horizon.
+    RecoveryBeforeUnknownHorizon,
+    /// A recovery to a time long after one commit by a clock that was an hour ahead.
+    RecoveryAfterFastCommit,
+    /// A recent state of a database whose commit by a clock that was an hour ahead has expired.
+    RestoreAfterFastCommit,
+    /// A deletion by a clock that is an hour behind.
+    DeletionBySlowClock,
     /// Recoveries to the earliest times of the retention, while the archive expires.
     RecoveriesNearHorizon,
     /// A history of one minute levels off, and frees the space of deleted databases.
@@ -666,6 +674,16 @@ impl Scenario {
             Self::RestoresBeforeSlowClock => {
                 history::step_times::run_restores_before_slow_clock().await
             }
+            Self::RecoveryBeforeUnknownHorizon => {
+                history::policy::run_recovery_before_unknown_horizon().await
+            }
+            Self::RecoveryAfterFastCommit => {
+                history::wrong_clocks::run_recovery_after_fast_commit().await
+            }
+            Self::RestoreAfterFastCommit => {
+                history::wrong_clocks::run_restore_after_fast_commit().await
+            }
+            Self::DeletionBySlowClock => history::wrong_clocks::run_deletion_by_slow_clock().await,
             Self::RecoveriesNearHorizon => history::policy::run_recoveries_near_horizon().await,
             Self::HistoryExpiry => history::run_history_expiry().await,
             Self::LongHistory => history::run_long_history().await,

@@ -1,6 +1,6 @@
 use flotilla_simulator::Scenario;
 
-use crate::assert_seeds_pass;
+use crate::{assert_seeds_pass, count_failures};
 
 #[test]
 fn earlier_states_equal_the_recorded_ones_under_random_faults() {
@@ -58,6 +58,35 @@ fn wrong_clocks_expire_no_earlier_state() {
 #[test]
 fn recovery_is_complete_within_the_grace_period_and_names_a_later_expiry() {
     assert_seeds_pass(Scenario::RecoveryBesideExpiry, 6);
+}
+
+#[test]
+fn recovery_refuses_a_time_that_has_expired_without_a_horizon() {
+    assert_seeds_pass(Scenario::RecoveryBeforeUnknownHorizon, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a commit by a fast clock hides later bases")]
+fn recovery_has_the_other_databases_after_a_commit_by_a_fast_clock() {
+    let failure_count =
+        count_failures(Scenario::RecoveryAfterFastCommit, 2, "the recovery lacks the other");
+    assert_eq!(failure_count, 0, "known issue: a commit by a fast clock hides later bases");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a commit by a fast clock ends later restores")]
+fn database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired() {
+    let failure_count =
+        count_failures(Scenario::RestoreAfterFastCommit, 2, "the export of a recent state");
+    assert_eq!(failure_count, 0, "known issue: a commit by a fast clock ends later restores");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deletion by a slow clock expires early")]
+fn deletion_by_a_slow_clock_stays_in_the_history() {
+    let failure_count =
+        count_failures(Scenario::DeletionBySlowClock, 2, "the deleted database has expired");
+    assert_eq!(failure_count, 0, "known issue: a deletion by a slow clock expires early");
 }
 
 #[test]

@@ -19,6 +19,8 @@ use super::objects::{CONCURRENT_READ_COUNT, Damage, ObjectCheck};
 use super::{Bucket, describe_damage};
 
 const CONCURRENT_SHARD_COUNT: usize = 32;
+/// Release 0.5.0 expired the logs ahead of a manifest's start time by up to this part of its retention.
+const EARLY_EXPIRY_DIVISOR: u64 = 64;
 
 /// The records after `previous` up to `last`, which a step needs from one log.
 struct RecordRange {
@@ -120,6 +122,7 @@ impl HistoryCheck<'_> {
             let latest_objects = ObjectCheck::new(self.bucket);
             self.add_damage(shard, now_ms, latest_objects.verify_latest_records(shard).await?);
         }
+        let mut log_start_ms = None;
         loop {
             let read = async move {
                 let next = cursor.0.read_next(&cursor.1, &mut cursor.2, start_time_ms).await;
@@ -129,10 +132,14 @@ impl HistoryCheck<'_> {
             (cursor, next) = self.bucket.run_read(read).await?;
             let Some((reference, step)) = next else { return Ok(()) };
             let time_ms = reference.end_time_ms;
+            let log_start_ms = *log_start_ms
+                .get_or_insert_with(|| self.compute_log_start_ms(start_time_ms, reference.number));
             match step {
                 Ok(_) if time_ms <= self.get_content_start_ms() => {}
                 Ok(step) => {
-                    self.add_ranges(shard, &step, time_ms);
+                    if time_ms > log_start_ms {
+                        self.add_ranges(shard, &step, time_ms);
+                    }
                     let (databases, catalog) = (step.databases.clone(), step.catalog.clone());
                     let base = Manifest { databases, catalog, ..Manifest::default() };
                     self.add_damage(shard, time_ms, objects.verify_snapshot(shard, &base).await?);
@@ -142,6 +149,16 @@ impl HistoryCheck<'_> {
                 Err(error) => self.add_problem(Some(shard), error),
             }
         }
+    }
+
+    /// Returns the Unix time after which a shard's steps have their records. Step `first_number` is the first after
+    /// `start_time_ms`. Only an earlier release can have expired steps that the policy still keeps.
+    fn compute_log_start_ms(&self, start_time_ms: u64, first_number: u64) -> u64 {
+        if first_number == 1 || start_time_ms <= self.get_start_time_ms() {
+            return start_time_ms;
+        }
+        let now_ms = self.bucket.runtime.get_unix_time().as_millis() as u64;
+        start_time_ms + now_ms.saturating_sub(start_time_ms).div_ceil(EARLY_EXPIRY_DIVISOR)
     }
 
     fn add_ranges(&self, shard: ShardId, step: &HistoryStep, end_time_ms: u64) {
@@ -167,6 +184,7 @@ impl HistoryCheck<'_> {
             Ok((segments, tail))
         };
         let last_time_ms = ranges.iter().map(|range| range.end_time_ms).max().unwrap_or_default();
+        let first_time_ms = ranges.iter().map(|range| range.end_time_ms).min().unwrap_or_default();
         let listing =
             self.record_damage(None, last_time_ms, self.bucket.run_read(listing).await)?;
         let Some((segments, tail)) = listing else { return Ok(()) };
@@ -179,7 +197,11 @@ impl HistoryCheck<'_> {
         let reads = stream::iter(segments).map(async |(time_ms, segment)| {
             let store = self.bucket.store.clone();
             let read = async move { Ok(verify_segment(&store, incarnation, segment?).await?) };
-            let entries = self.record_damage(None, time_ms, self.bucket.run_read(read).await)?;
+            let entries = match self.bucket.run_read(read).await {
+                // It may have expired under an earlier release. If a step needs it, that step lacks a record below.
+                result if time_ms < first_time_ms => describe_damage(result)?.ok(),
+                result => self.record_damage(None, time_ms, result)?,
+            };
             let entries = entries.unwrap_or_default();
             self.verify_entries(&objects, &indexed_ranges, &entries).await?;
             anyhow::Ok(Vec::from_iter(entries.iter().map(|entry| (entry.shard, entry.sequence))))

@@ -29,6 +29,16 @@ impl Recovery {
         (horizon_ms <= time_ms).then_some(()).ok_or(RecoveryError::Expired)
     }
 
+    /// Returns whether all objects of `shard` follow the time, as after an expiry by release 0.5.0, which stored no
+    /// horizon. A lost base would have left its chunks.
+    pub(super) async fn is_before_shard_start(&self, shard: ShardId) -> bool {
+        let bases = list_bases(&self.archive, shard).await;
+        let chunks = list_chunks(&self.archive, shard, Sequence::ZERO).await;
+        bases.first().zip(self.time_ms).is_some_and(|(first, time_ms)| {
+            time_ms < first.time_ms && chunks.iter().all(|chunk| chunk.last > first.checkpoint)
+        })
+    }
+
     /// Gives the recovered cluster in `target` the retention of the archive. Its first node decides all else.
     pub(super) async fn copy_retention(&self, target: &Store) {
         if self.policy.version > 0 {

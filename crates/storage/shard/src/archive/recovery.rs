@@ -173,6 +173,11 @@ impl Recovery {
                 record_progress(1, 0);
                 match result {
                     Err(error @ RecoveryError::Expired) => Err(error),
+                    Err(error @ RecoveryError::TooEarly { .. })
+                        if recovery.is_before_shard_start(shard).await =>
+                    {
+                        Err(error)
+                    }
                     result => Ok((shard, result)),
                 }
             };

@@ -11,6 +11,7 @@ pub mod repeated_restore;
 pub mod step_times;
 mod timeline;
 mod workload_states;
+pub mod wrong_clocks;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;

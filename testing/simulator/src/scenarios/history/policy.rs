@@ -3,11 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use flotilla_format::BackupPolicy;
 use flotilla_node::{BackupOptions, Timestamp};
 use flotilla_shard::archive::RecoveryError;
 
 use super::archive::{recover_cluster, require_no_problems};
-use super::archive_rules::require_exact_recovery;
+use super::archive_rules::{require_exact_recovery, start_cluster};
 use super::timeline::Timeline;
 use super::{MINUTE, create_timelines, get_timestamp, update_rows};
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
@@ -222,4 +223,23 @@ pub async fn run_recoveries_near_horizon() -> Result<(), Failure> {
         Ok(())
     })
     .await
+}
+
+/// An archive without a horizon, as that of an earlier release, has expired a time in one shard, and others are idle.
+pub async fn run_recovery_before_unknown_horizon() -> Result<(), Failure> {
+    let cluster = &start_cluster(create_config(MINUTE / 2)).await?;
+    let timelines = create_timelines(cluster, 1).await?;
+    update_rows(&timelines, MINUTE / 2, WRITE_INTERVAL).await?;
+    let time = get_timestamp();
+    update_rows(&timelines, 4 * MINUTE, WRITE_INTERVAL).await?;
+    for machine in &cluster.machines {
+        machine.shut_down().await;
+    }
+    sleep(MINUTE).await;
+    cluster.store.replace_object(&format_bucket_key(Some(ARCHIVE_BUCKET), BackupPolicy::KEY), None);
+    let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1), Some(time)).await;
+    match result.map(|(report, _)| report) {
+        Err(RecoveryError::TooEarly { start_time_ms }) if start_time_ms > time.0 => Ok(()),
+        result => Err(format!("the recovery at an expired time has the result {result:?}").into()),
+    }
 }

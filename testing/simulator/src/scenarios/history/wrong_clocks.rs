@@ -1,0 +1,77 @@
+//! A node's clock is wrong for a single change.
+
+use std::time::Duration;
+
+use flotilla_node::{HistoryOperation, Operation};
+
+use super::archive::{recover_cluster, wait_until_archived};
+use super::archive_rules::{SECOND, configure_cluster, start_cluster};
+use super::{MINUTE, create_timelines, get_timestamp, update_rows};
+use crate::cluster::Cluster;
+use crate::environment::ARCHIVE_BUCKET;
+use crate::executor::sleep;
+use crate::failure::Failure;
+
+const CLOCK_ERROR_MS: i64 = 3_600_000;
+const RETENTION: Duration = Duration::from_secs(30);
+const WRITE_SCRIPT: &str = "REPLACE INTO items VALUES (0, randomblob(10))";
+
+async fn run_with_clock_error<T>(
+    cluster: &Cluster,
+    error_ms: i64,
+    change: impl Future<Output = T>,
+) -> T {
+    let process = cluster.machines[0].get_process().expect("the only node runs");
+    process.platform.set_wall_clock_error(error_ms);
+    let result = change.await;
+    process.platform.set_wall_clock_error(0);
+    result
+}
+
+/// Over 32 bases after one commit by a fast clock, a recovery to a time has another database of the shard.
+pub async fn run_recovery_after_fast_commit() -> Result<(), Failure> {
+    let mut config = configure_cluster(1, 1);
+    config.node.snapshot_period = 2 * SECOND;
+    let cluster = &start_cluster(config).await?;
+    let timelines = create_timelines(cluster, 2).await?;
+    update_rows(&timelines, 5 * SECOND, SECOND).await?;
+    run_with_clock_error(cluster, CLOCK_ERROR_MS, timelines[0].write_rows(WRITE_SCRIPT)).await?;
+    update_rows(&timelines, 3 * MINUTE, SECOND).await?;
+    let time = get_timestamp();
+    wait_until_archived(cluster).await?;
+    let describe = |error| format!("the recovery lacks the other database: {error}");
+    let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1), Some(time)).await;
+    let (_, databases) = result.map_err(|error| describe(error.to_string()))?;
+    let file = databases.get(&timelines[1].client.name).map(|(_, file)| file);
+    Ok(timelines[1].check_recovered_file(file, time, time).map_err(describe)?)
+}
+
+/// Once a commit by a fast clock is older than the retention, its database has its recent states.
+pub async fn run_restore_after_fast_commit() -> Result<(), Failure> {
+    let mut config = configure_cluster(1, 1);
+    (config.node.history_retention, config.node.snapshot_period) = (RETENTION, 2 * SECOND);
+    let cluster = &start_cluster(config).await?;
+    let timelines = create_timelines(cluster, 1).await?;
+    run_with_clock_error(cluster, CLOCK_ERROR_MS, timelines[0].write_rows(WRITE_SCRIPT)).await?;
+    update_rows(&timelines, 4 * MINUTE, SECOND).await?;
+    let time = get_timestamp();
+    update_rows(&timelines, 5 * SECOND, SECOND).await?;
+    let result = timelines[0].take_sample(time).await.result;
+    let file = result.map_err(|error| format!("the export of a recent state failed: {error}"))?;
+    Ok(timelines[0].check_recovered_file(Some(&file), time, time)?)
+}
+
+/// The history has a database directly after its deletion by a clock that is behind by more than the retention.
+pub async fn run_deletion_by_slow_clock() -> Result<(), Failure> {
+    let mut config = configure_cluster(1, 1);
+    config.node.history_retention = RETENTION;
+    let cluster = &start_cluster(config).await?;
+    let client = &create_timelines(cluster, 1).await?[0].client;
+    sleep(2 * RETENTION).await;
+    let deletion =
+        run_with_clock_error(cluster, -CLOCK_ERROR_MS, client.execute(Operation::Delete));
+    deletion.await.map_err(|error| error.to_string())?;
+    let result = client.execute(HistoryOperation::DescribeDeleted { id: None }).await;
+    result.map_err(|error| format!("the deleted database has expired: {error}"))?;
+    Ok(())
+}
