@@ -8,6 +8,7 @@ use flotilla_node::Timestamp;
 use flotilla_testkit::{CacheState, Cluster, ClusterConfig, STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 
+use crate::fixture::{read_objects, write_objects};
 use crate::harness::{BINARY, Harness, STORE_CALLER, query_file};
 use crate::history::{
     COUNT_ITEMS, create_items, create_token_client, get_query_status, get_timestamp,
@@ -530,4 +531,35 @@ async fn recovery_invalidates_the_positions_of_replicas() {
     source.cluster.kill_all_nodes();
     let (target, _) = archive.recover_cluster(&format!(" --timestamp {time}")).await;
     check_replicas_after_rollback(&target.cluster, "shop", replicas).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_starts_without_a_response_uses_its_own_endpoint_unless_that_is_empty() {
+    let (stored, own) = (Archive::start().await, Archive::start().await);
+    let mut config = stored.configure_cluster(1);
+    config.node_flags = ClusterConfig::new_small(BINARY, 1).node_flags;
+    let source = Harness::new(Cluster::start(config).await.unwrap());
+    let node = source.cluster.get_node(0);
+    let restart_node = async |flags: &[&str]| {
+        assert!(node.terminate().await.unwrap().success());
+        node.start_with_flags(CacheState::Kept, flags).await.unwrap();
+        node.wait_until_healthy().await.unwrap();
+    };
+    let restart_during_outage = async || {
+        own.harness.cluster.get_store_process().pause();
+        restart_node(&["--archive", &own.url]).await;
+        own.harness.cluster.get_store_process().resume();
+    };
+    restart_node(&["--archive", &stored.url, "--change-archive"]).await;
+    stored.wait_until_complete().await;
+    let refusal = Fault::new(FaultEffect::Refuse).with_caller(ARCHIVE_CALLER);
+    stored.harness.cluster.get_store().add_fault(refusal).await.unwrap();
+
+    restart_during_outage().await;
+    node.wait_for_log("it is empty").await.unwrap();
+    assert!(read_objects(&own.harness).await.is_empty());
+
+    write_objects(&own.harness, &read_objects(&stored.harness).await).await;
+    restart_during_outage().await;
+    own.wait_until_complete().await;
 }

@@ -52,12 +52,11 @@ impl Backup {
         self.policy.lock().clone()
     }
 
-    fn connect_url(&self, url: &str) -> Result<StoreBackends, String> {
+    /// Returns the URL by which this node reaches the archive that the policy has at `url`.
+    fn resolve_url(&self, url: &str) -> Result<StoreUrl, String> {
         match &self.own_archive_url {
-            Some((stored_url, own_url)) if stored_url == url => (self.connect_archive)(own_url),
-            _ => {
-                (self.connect_archive)(&url.parse::<StoreUrl>().map_err(|error| error.to_string())?)
-            }
+            Some((stored_url, own_url)) if stored_url == url => Ok(own_url.clone()),
+            _ => url.parse::<StoreUrl>().map_err(|error| error.to_string()),
         }
     }
 }
@@ -138,19 +137,22 @@ impl Node {
 
     fn start_archive(&self, url: String) -> ActiveArchive {
         let runtime = self.runtime.create_child();
-        let start_archiver = |backends| {
-            tracing::info!(url, "copying all changes to the cluster's archive");
+        let start_archiver = |own_url: StoreUrl| {
+            let backends = (self.backup.connect_archive)(&own_url)?;
+            let own_url = own_url.to_string();
+            tracing::info!(url = own_url, "copying all changes to the cluster's archive");
             let (context, shards) = (self.context.clone(), self.shards.clone());
             let store = Store::new(runtime.clone(), &backends);
-            Archiver::start(
+            Ok(Archiver::start(
                 context,
                 shards,
                 store,
                 self.config.segment_period,
                 &self.config.peer_address,
-            )
+                (own_url != url).then(|| url.clone()),
+            ))
         };
-        let archiver = (self.backup.connect_url(&url).map(start_archiver))
+        let archiver = (self.backup.resolve_url(&url).and_then(start_archiver))
             .inspect_err(|error| tracing::error!(url, error, "cannot use the cluster's archive"));
         ActiveArchive { url, runtime, archiver: archiver.ok() }
     }

@@ -183,24 +183,16 @@ impl BackupOptions {
         let runtime = store.get_runtime();
         let check = async {
             let archive = Store::new(runtime.clone(), &(self.connect_archive)(&own_url)?);
-            // A bucket of that name at another endpoint may be another one.
-            if own_url.to_string() != stored_url && archive.get(TIMELINE_KEY, None).await.is_none()
-            {
-                return Err(format!(
-                    "it is empty, so it is not the cluster's {stored_url}; add --change-archive to replace that"
-                ));
-            }
-            check_timeline(store, &archive).await.map_err(|error| error.to_string())
+            let other_url = Some(stored_url.as_str()).filter(|url| *url != own_url.to_string());
+            check_timeline(store, &archive, other_url).await.map_err(|error| error.to_string())
         };
         match runtime.run_with_timeout(ARCHIVE_CHECK_TIMEOUT, check).await {
-            Some(Ok(())) => Ok(Some((stored_url, own_url))),
-            Some(Err(cause)) => Err(StartError(format!("cannot use --archive: {cause}"))),
-            None => {
-                tracing::warn!(
-                    "--archive does not answer, or refuses these credentials; the node starts without it and retries"
-                );
-                Ok(None)
-            }
+            Some(Ok(())) => {}
+            Some(Err(cause)) => return Err(StartError(format!("cannot use --archive: {cause}"))),
+            None => tracing::warn!(
+                "--archive does not answer, or refuses these credentials; the node starts without it and retries"
+            ),
         }
+        Ok(Some((stored_url, own_url)))
     }
 }

@@ -52,10 +52,24 @@ pub enum TimelineError {
     Object(#[from] ObjectError),
     #[error("it is the archive of another cluster; a recovered cluster needs a new one")]
     OtherCluster,
+    #[error("it is empty, so it is not the cluster's {0}; add --change-archive to replace that")]
+    Empty(String),
 }
 
 /// Makes an empty `archive` that of the cluster in `store`. Call it on `Pool::Background`.
-pub async fn check_timeline(store: &Store, archive: &Store) -> Result<(), TimelineError> {
+///
+/// `other_url` is the cluster's URL if `archive` has another one. A bucket of that name at another endpoint may be
+/// another bucket, so an empty one is then refused.
+pub async fn check_timeline(
+    store: &Store,
+    archive: &Store,
+    other_url: Option<&str>,
+) -> Result<(), TimelineError> {
+    if let Some(url) = other_url
+        && archive.get(TIMELINE_KEY, None).await.is_none()
+    {
+        return Err(TimelineError::Empty(url.to_owned()));
+    }
     let read_or_create =
         async |store: &Store, timeline: Timeline| match store.read_value(TIMELINE_KEY).await {
             Err(ObjectError::Missing(_)) => {
@@ -103,12 +117,14 @@ struct ShardArchive {
 
 impl Archiver {
     /// `store` is the archive, whose runtime gets all tasks. `node_name` is the same for all incarnations of a node.
+    /// `other_url` is that of `check_timeline`.
     pub fn start(
         context: Arc<ShardContext>,
         shards: Arc<OwnedShards>,
         store: Store,
         segment_period: Duration,
         node_name: &str,
+        other_url: Option<String>,
     ) -> Arc<Self> {
         context.log.set_has_archive(true);
         let archiver = Arc::new(Self {
@@ -125,7 +141,7 @@ impl Archiver {
             chunk_buffer: Semaphore::new(BUFFER_BYTES as usize),
             pack_buffer: Semaphore::new(BUFFER_BYTES as usize),
         });
-        let task = archiver.clone().run_archive(node_name.to_owned());
+        let task = archiver.clone().run_archive(node_name.to_owned(), other_url);
         archiver.store.get_runtime().spawn(Pool::Background, task);
         archiver
     }
@@ -143,15 +159,15 @@ impl Archiver {
         shards.iter().map(get_shard_lag).max().unwrap_or_default()
     }
 
-    async fn wait_for_timeline(&self) {
-        while let Err(error) = check_timeline(&self.context.store, &self.store).await {
+    async fn wait_for_timeline(&self, other_url: Option<&str>) {
+        while let Err(error) = check_timeline(&self.context.store, &self.store, other_url).await {
             tracing::error!(%error, "cannot use the archive");
             self.context.runtime.sleep(self.context.config.snapshot_period).await;
         }
     }
 
-    async fn run_archive(self: Arc<Self>, node_name: String) {
-        self.wait_for_timeline().await;
+    async fn run_archive(self: Arc<Self>, node_name: String, other_url: Option<String>) {
+        self.wait_for_timeline(other_url.as_deref()).await;
         let copy_periodically = async {
             loop {
                 self.copy_cluster_object().await;

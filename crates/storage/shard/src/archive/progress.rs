@@ -153,7 +153,7 @@ impl Archiver {
                 refills.count += 1;
                 refills.loss_time_ms = self.context.get_unix_time_ms();
             }
-            self.wait_for_timeline().await;
+            self.wait_for_timeline(None).await;
             select(pin!(self.repeat_refills()), pin!(self.report_until_emptied(&mut reporter)))
                 .await;
         }
