@@ -140,6 +140,10 @@ pub enum Scenario {
     ArchiveAfterAbandonment,
     /// The main bucket is put back from a copy, and keeps its archive.
     ArchiveAfterRestoredBucket,
+    /// The same, with an archive that ends with a base.
+    IdleArchiveAfterRestoredBucket,
+    /// The same, and the next claim has the checkpoint of that base. It fails.
+    EqualCheckpointAfterRestoredBucket,
     /// One log bucket has the only copy of a batch, and is destroyed.
     SingleBatchCopy,
     /// The same for a blob.
@@ -732,7 +736,13 @@ impl Scenario {
             }
             Self::ArchiveAfterRepair => history::archive_damage::run_archive_after_repair().await,
             Self::ArchiveAfterRestoredBucket => {
-                history::archive_damage::run_archive_after_restored_bucket().await
+                history::archive_damage::run_archive_after_restored_bucket(false, 12).await
+            }
+            Self::IdleArchiveAfterRestoredBucket => {
+                history::archive_damage::run_archive_after_restored_bucket(true, 12).await
+            }
+            Self::EqualCheckpointAfterRestoredBucket => {
+                history::archive_damage::run_archive_after_restored_bucket(true, 3).await
             }
             Self::SingleBatchCopy => {
                 zone_rules::run_single_copy(OperationKind::Write, "log/").await

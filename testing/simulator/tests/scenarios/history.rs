@@ -214,6 +214,17 @@ fn recovery_skips_the_records_of_abandoned_log_buckets() {
 }
 
 #[test]
+fn archive_that_ends_with_a_base_is_not_continued_from_a_copy_of_the_main_bucket() {
+    assert_seeds_pass(Scenario::IdleArchiveAfterRestoredBucket, 8);
+}
+
+#[test]
+#[should_panic(expected = "has another state of shop")]
+fn archive_is_not_continued_from_a_copy_with_an_equal_checkpoint() {
+    assert_seeds_pass(Scenario::EqualCheckpointAfterRestoredBucket, 4);
+}
+
+#[test]
 fn archive_is_not_continued_from_a_copy_of_the_main_bucket() {
     assert_seeds_pass(Scenario::ArchiveAfterRestoredBucket, 8);
 }

@@ -1,12 +1,13 @@
 //! Writes a shard's records to the archive.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::archive::{ArchiveChunk, ChunkEnd, ChunkKey, RecordedLoss};
 use flotilla_format::{
-    IncarnationId, LogEntry, LostRecords, Manifest, Record, Sequence, StoredFormat,
+    HistoryStep, IncarnationId, LogEntry, LostRecords, Manifest, Record, Sequence, StoredFormat,
 };
 use flotilla_log::{get_max_record_bytes, read_record_bytes};
 use flotilla_pages::PageError;
@@ -15,7 +16,7 @@ use futures::future::select;
 
 use super::continuation::{Continuation, Divergence};
 use super::packs::list_named_packs;
-use super::{Archiver, PERIODS_PER_CHUNK, ShardArchive, reserve_bytes};
+use super::{Archiver, PERIODS_PER_CHUNK, ShardArchive, list_chunks, reserve_bytes};
 use crate::history::create_step_search;
 use crate::{HistoryError, Shard};
 
@@ -218,7 +219,19 @@ impl ChunkWriter<'_> {
         manifest: &Manifest,
         max_sequence: Sequence,
     ) -> Result<bool, ChunkError> {
-        let Some(steps) = self.read_recent_steps(manifest).await? else { return Ok(false) };
+        let Some((steps, first_step)) = self.read_recent_steps(manifest).await? else {
+            return Ok(false);
+        };
+        // An archive that ends with a base has no record to repeat. An expired or damaged record proves nothing.
+        if self.repeated_record.is_none()
+            && self.sequence > Sequence::ZERO
+            && let Some(archived) = self.read_last_archived_record().await
+            && let Ok(Some(logged)) = self.read_last_history_record(first_step).await
+            && archived != logged
+            && !is_mutated(Mutation::ContinueDivergedArchive)
+        {
+            return Err(ChunkError::Divergence);
+        }
         for (logs, lost) in steps.into_iter().rev() {
             let loss = RecordedLoss::new(&lost, manifest.rollback_time_ms);
             let loss = loss.filter(|loss| !self.losses.contains(loss));
@@ -235,11 +248,42 @@ impl ChunkWriter<'_> {
         Ok(self.sequence >= manifest.checkpoint.min(max_sequence))
     }
 
-    /// Returns the steps with the records after `sequence`, from the last one back.
+    /// Returns the archive's record `sequence`, if a readable chunk ends with it.
+    async fn read_last_archived_record(&self) -> Option<Bytes> {
+        let (store, shard) = (&self.archiver.store, self.shard.id);
+        let chunks = list_chunks(store, shard, self.sequence - 1).await;
+        let key = chunks.iter().find(|key| key.last == self.sequence)?.format_key(shard);
+        let (sequence, bytes) =
+            store.read_value::<ArchiveChunk>(&key).await.ok()?.value.records.pop()?;
+        (sequence == self.sequence).then_some(bytes)
+    }
+
+    /// Returns the history's record `sequence`, which is in `step` or the one before it.
+    async fn read_last_history_record(
+        &self,
+        mut step: Arc<HistoryStep>,
+    ) -> Result<Option<Bytes>, ChunkError> {
+        let (context, sequence) = (&self.archiver.context, self.sequence);
+        if step.checkpoint == sequence
+            && let Some(reference) = step.previous.get_references().last().copied()
+        {
+            let search = create_step_search(&context.checkpoint_store, self.shard.id);
+            step = search.read_object(reference).await.map_err(HistoryError::from)?;
+        }
+        let log = step.logs.iter().find(|(_, last_sequence)| *last_sequence >= sequence);
+        let Some((incarnation, _)) = log.filter(|_| step.checkpoint < sequence) else {
+            return Ok(None);
+        };
+        let read = self.shard.read_log_range(*incarnation, sequence - 1, sequence, &step.lost);
+        let Some(entry) = read.await?.remove(&sequence) else { return Ok(None) };
+        Ok(Some(read_record_bytes(&context.paced_log_readers.store, &entry.payload).await?))
+    }
+
+    /// Returns the steps with the records after `sequence`, from the last one back, and all of the earliest.
     async fn read_recent_steps(
         &self,
         Manifest { history, .. }: &Manifest,
-    ) -> Result<Option<Vec<StepRecords>>, HistoryError> {
+    ) -> Result<Option<(Vec<StepRecords>, Arc<HistoryStep>)>, HistoryError> {
         let context = &self.archiver.context;
         let search = create_step_search(&context.checkpoint_store, self.shard.id);
         let (mut steps, mut total_time) = (Vec::new(), Duration::ZERO);
@@ -251,7 +295,7 @@ impl ChunkWriter<'_> {
             let step = search.read_object(reference).await?;
             steps.push((step.logs.clone(), step.lost.clone()));
             if step.checkpoint <= self.sequence {
-                return Ok(Some(steps));
+                return Ok(Some((steps, step)));
             }
             previous = step.previous.get_references().last().copied();
             let step_ms = reference.end_time_ms.saturating_sub(step.previous.get_end_time_ms());

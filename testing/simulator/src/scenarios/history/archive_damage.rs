@@ -227,9 +227,14 @@ fn hold_snapshots(cluster: &Cluster) -> Interception {
 }
 
 /// The main bucket is put back from a copy that has the same manifests. The first owner may not reach the archive.
-pub async fn run_archive_after_restored_bucket() -> Result<(), Failure> {
+/// With `has_snapshots`, the archive ends with a base instead, which the first owner's snapshots pass.
+/// The copy lacks 3 commits, and the first owner makes `commit_count` others.
+pub async fn run_archive_after_restored_bucket(
+    has_snapshots: bool,
+    commit_count: u32,
+) -> Result<(), Failure> {
     let mut config = configure_cluster(1, 1);
-    config.node.snapshot_period = 60 * MINUTE;
+    config.node.snapshot_period = if has_snapshots { 2 * SECOND } else { 60 * MINUTE };
     let cluster = &start_cluster(config).await?;
     let (client, machine) =
         (&DatabaseClient::new(cluster, "shop".to_owned()), &cluster.machines[0]);
@@ -247,22 +252,25 @@ pub async fn run_archive_after_restored_bucket() -> Result<(), Failure> {
     for _ in 0..3 {
         insert_row(client, 20).await?;
     }
+    if has_snapshots {
+        sleep(MINUTE).await;
+    }
     wait_until_archived(cluster).await?;
     machine.kill();
     machine.disk.erase();
     sleep(MINUTE).await;
     list_keys().iter().for_each(|key| cluster.store.replace_object(key, None));
     copy.into_iter().for_each(|(bytes, key)| cluster.store.replace_object(&key, bytes));
-    let outage = random::generate_bool(0.5).then(|| {
+    let outage = (has_snapshots || random::generate_bool(0.5)).then(|| {
         cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
             request.bucket == Some(ARCHIVE_BUCKET)
         })
     });
     machine.start();
     let mut file = Bytes::new();
-    for _ in 0..12 {
+    for _ in 0..commit_count {
         file = insert_row(client, 30).await?;
-        sleep(SECOND).await;
+        sleep(12 * SECOND / commit_count).await;
     }
     let time = get_timestamp();
     machine.kill();
@@ -273,6 +281,12 @@ pub async fn run_archive_after_restored_bucket() -> Result<(), Failure> {
     let (report, databases) = result.map_err(|error| error.to_string())?;
     let is_refused = read_complete_time(cluster).await < Some(time)
         && is_reported(cluster, &report, "shop", "put back from a copy");
+    if has_snapshots && !is_refused {
+        // A later base makes the latest state right.
+        require_recovered_file(cluster, ARCHIVE_BUCKET + 2, Some(time), ("shop", &file))
+            .await
+            .map_err(Failure::from_loss)?;
+    }
     let is_exact = databases.get("shop").is_some_and(|(_, recovered)| *recovered == file);
     require(is_refused || is_exact, || {
         format!("the recovery lacks commits before {time}: {report:?}")
