@@ -7,7 +7,7 @@ And a backup that was [written over a bucket](bugs/backup-over-the-bucket-is-ser
 
 ## Design
 
-Nodes advance a counter in the main bucket by compare-and-swap, and only then record it where a copy does not reach: in the log buckets, or else in the key of a marker. So the true main bucket is never behind, and a crash between the two writes is harmless.
+Nodes advance a counter in the main bucket by compare-and-swap, and only then record it where a copy does not reach: in the key of a marker, and in the log buckets. So the true main bucket is never behind, and a crash between the two writes is harmless.
 
 | Rule | What happens without it |
 |---|---|

@@ -86,8 +86,8 @@ impl Generations {
         })
     }
 
-    /// Stores the next generation in the main bucket, and then in `quorum_size` of `buckets`, or in a marker if there
-    /// are none. If another node with these buckets is first, it records that one's instead. Returns the generation, and
+    /// Stores the next generation in the main bucket, and then in a marker and in `quorum_size` of `buckets`.
+    /// If another node with these buckets is first, it records that one's instead. Returns the generation, and
     /// whether it is its own, or `None` if any other node is first.
     pub async fn advance(
         self,
@@ -117,10 +117,8 @@ impl Generations {
                 (is_equivalent.then_some(other)?, false)
             }
         };
-        if buckets.is_empty() {
-            store.put(&format_generation_marker_key(value.number), Bytes::new()).await;
-            store.enqueue_deletion(vec![format_generation_marker_key(previous_number)]);
-        }
+        store.put(&format_generation_marker_key(value.number), Bytes::new()).await;
+        store.enqueue_deletion(vec![format_generation_marker_key(previous_number)]);
         let write = |bucket: &Arc<LogBucket>| {
             let (store, value) = (bucket.create_store(store), value.clone());
             async move { StoredGeneration::read_object(&store).await.raise_to(&store, &value).await }

@@ -175,6 +175,7 @@ impl Machine {
             let options = LogBucketOptions {
                 allows_any_change: true,
                 allows_adoption: self.store.allows_adoption(self.index),
+                is_copy: self.index == crate::environment::COPY_MACHINE,
                 start_time: process.runtime.get_unix_time(),
             };
             let cluster = open_cluster(&process.runtime, &store, self.shard_count).await?;

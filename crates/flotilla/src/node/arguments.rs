@@ -68,6 +68,10 @@ pub struct NodeArguments {
     #[arg(long)]
     pub adopt_log_stores: bool,
 
+    /// State that --store is a copy, if it is too old or too damaged to show that. The original's nodes are not fenced
+    #[arg(long)]
+    pub store_is_copy: bool,
+
     /// IP:PORT for clients
     #[arg(long, value_name = "ADDRESS", value_parser = resolve_address)]
     pub listen: SocketAddr,

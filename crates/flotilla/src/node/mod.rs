@@ -107,6 +107,7 @@ async fn serve_node(
     let log_options = LogBucketOptions {
         allows_any_change: arguments.change_log_stores,
         allows_adoption: arguments.adopt_log_stores,
+        is_copy: arguments.store_is_copy,
         start_time: runtime.get_unix_time(),
     };
     log_settings.zone = arguments.zone.clone();

@@ -43,6 +43,8 @@ pub struct LogBucketOptions {
     pub allows_any_change: bool,
     /// The recorded log buckets may belong to another main bucket, whose nodes are stopped.
     pub allows_adoption: bool,
+    /// The main bucket is a copy, so no owner of its logs writes to it.
+    pub is_copy: bool,
     /// The Unix time at which the process got these options. It undoes no later change.
     pub start_time: Duration,
 }
@@ -292,6 +294,16 @@ async fn check_old_buckets(
                 && find_running_node(store, |_| true).await.is_some()
             {
                 return Err(describe_foreign_buckets(evidence));
+            }
+            let is_proven_copy = matches!(binding, Binding::Foreign(_))
+                && StoredGeneration::read_object(store).await.value.is_some();
+            if !is_proven_copy && !options.is_copy && !unsealed_logs.is_empty() {
+                return Err(StartError(
+                    "cannot change all log stores: some nodes have not left, and without an intact object `generation` \
+                     they would not be fenced. First start a node with the previous log stores. If --store is a copy, \
+                     pass --store-is-copy"
+                        .to_owned(),
+                ));
             }
             tracing::warn!(
                 "the previous log stores may belong to another main bucket, and are only read"

@@ -11,7 +11,10 @@ use flotilla_node::Operation;
 use super::script::{require_success, run_script, wait_for_condition};
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
-use crate::environment::{CopyOptions, Effect, MAIN_NAME, Phase, ZONE_COUNT, format_bucket_key};
+use crate::environment::{
+    ARCHIVE_BUCKET, COPY_MACHINE, CopyOptions, Effect, MAIN_NAME, Method, Phase, ZONE_COUNT,
+    format_bucket_key,
+};
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
 use crate::faults::COPY_LOG_BUCKETS;
@@ -161,6 +164,11 @@ pub async fn run_overwritten_main_bucket() -> Result<(), Failure> {
         sleep(2 * RUN_TIME).await;
         let latest_objects = cluster.store.copy_main_bucket();
         cluster.store.write_objects(None, &backup);
+        let log_bucket_numbers = cluster.get_log_bucket_numbers();
+        let has_new_buckets = !log_bucket_numbers.is_empty() && random::generate_bool(0.5);
+        if has_new_buckets {
+            cluster.set_log_bucket_numbers([3, 4, 5]);
+        }
         cluster.machines[0].start();
         sleep(RUN_TIME).await;
         if cluster.machines[0].get_node().is_some() {
@@ -169,7 +177,57 @@ pub async fn run_overwritten_main_bucket() -> Result<(), Failure> {
         }
         cluster.machines[0].kill();
         cluster.store.write_objects(None, &latest_objects);
+        if has_new_buckets {
+            cluster.set_log_bucket_numbers(log_bucket_numbers);
+        }
         Ok(())
+    })
+    .await
+}
+
+/// A node that has lost the main bucket still runs, while a peer starts with new log buckets and finds no generation.
+/// The first must acknowledge no commit that the peer lacks.
+pub async fn run_change_without_generation() -> Result<(), Failure> {
+    run_script(configure_cluster(), async |cluster| {
+        cluster.machines[1].shut_down().await;
+        cluster.write_all_databases(Target::Only(0)).await?;
+        let log_bucket_numbers = cluster.get_log_bucket_numbers();
+        let _cuts = cluster.cut_from_peers(0);
+        let _outage = cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
+            request.machine == 0 && request.bucket.is_none()
+        });
+        sleep(Duration::from_secs(1)).await;
+        cluster.store.replace_object(GENERATION_KEY, None);
+        cluster.set_log_bucket_numbers([3, 4, 5]);
+        cluster.machines[1].start();
+        sleep(RUN_TIME).await;
+        cluster.run_on_all_databases(Target::Only(0), OperationKind::Write).await;
+        if cluster.machines[1].get_node().is_none() {
+            cluster.machines[1].kill();
+            cluster.set_log_bucket_numbers(log_bucket_numbers);
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// A node on a copy has its own log buckets, but names the original's archive.
+pub async fn run_copy_with_same_archive() -> Result<(), Failure> {
+    run_script(ClusterConfig { has_archive: true, ..configure_cluster() }, async |cluster| {
+        write_large_commits(cluster).await?;
+        let log_bucket_numbers = COPY_LOG_BUCKETS.into();
+        let options =
+            CopyOptions { main_name: COPY_NAME, log_bucket_numbers, allows_adoption: false };
+        let copy = cluster.create_copy_node(options).machine;
+        let writes = cluster.observe_store(|request| {
+            (request.machine, request.bucket) == (COPY_MACHINE, Some(ARCHIVE_BUCKET))
+                && request.method == Method::Put
+        });
+        copy.start();
+        sleep(RUN_TIME).await;
+        copy.kill();
+        let count = writes.get_match_count();
+        require(count == 0, || format!("a copy has written {count} times to the archive"))
     })
     .await
 }

@@ -208,6 +208,10 @@ pub enum Scenario {
     NamesakeOfStoppedOriginal,
     /// The same with an original that records no generation.
     RehearsedUpgrade,
+    /// All log buckets change beside a running node, and the main bucket has no generation.
+    ChangeWithoutGeneration,
+    /// A node on a copy of the main bucket names the original's archive.
+    CopyWithSameArchive,
     /// A cluster moves to another main bucket with its log buckets.
     AdoptionByCopy,
     /// An older copy is written over the main bucket.
@@ -777,6 +781,10 @@ impl Scenario {
             Self::NamesakeOfStoppedOriginal => {
                 copied_main_bucket::run_copy_of_stopped_original(MAIN_NAME).await
             }
+            Self::ChangeWithoutGeneration => {
+                copied_main_bucket::run_change_without_generation().await
+            }
+            Self::CopyWithSameArchive => copied_main_bucket::run_copy_with_same_archive().await,
             Self::RehearsedUpgrade => copied_main_bucket::run_rehearsed_upgrade().await,
             Self::AdoptionByCopy => copied_main_bucket::run_adoption_by_copy().await,
             Self::OverwrittenMainBucket => copied_main_bucket::run_overwritten_main_bucket().await,

@@ -123,3 +123,16 @@ fn outage_of_the_main_bucket_stops_commits_only_at_the_write_budget() {
         crate::count_failures(Scenario::CommitsDuringMainOutage, 1, "commits stopped after");
     assert_eq!(failure_count, 0, "known issue: unsegmented records have a sixth of the budget");
 }
+
+#[test]
+fn change_of_all_log_stores_without_a_generation_loses_no_commit() {
+    assert_seeds_pass(Scenario::ChangeWithoutGeneration, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an archive does not know its main bucket")]
+fn copy_writes_nothing_to_the_archive_of_its_original() {
+    let failure_count =
+        crate::count_failures(Scenario::CopyWithSameArchive, 2, "a copy has written");
+    assert_eq!(failure_count, 0, "known issue: an archive does not know its main bucket");
+}
