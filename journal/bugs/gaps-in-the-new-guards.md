@@ -12,3 +12,6 @@
 | `http://a.DOMAIN:x@b.DOMAIN/` selected `a` | Any text after a colon counted as a port | A port has only digits | `text_after_a_colon_must_be_a_port` |
 | With `//` in its path, an absolute target lost to `Host`. 0.5.0 has it | The normalization dropped the authority | It replaces only the path | `normalized_path_keeps_its_host` |
 | Under Deno, a serverless query in a transaction did not stream | The client's probe counted as a second statement, so the request was redirected to a key | The probe is ignored | `query_with_a_probe_inside_a_transaction_is_not_redirected` |
+
+The first test sent its 8,000 heads in one burst, and once saw a peak of 731 MB with the fix, against 1,371 MB without it. It now sends them within 2 s.
+The likely cause, which was not confirmed, is that an evicted connection frees its buffers only when its task runs. So a burst can exceed the pool's 128 MiB for a moment.

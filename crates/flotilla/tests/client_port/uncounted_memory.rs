@@ -63,9 +63,13 @@ async fn connections_outside_the_budgets_hold_bounded_memory() {
         for _ in 0..CONNECTION_COUNT {
             sockets.push(TcpStream::connect(address).await.unwrap());
         }
-        for socket in &mut sockets {
-            // The node may have closed it.
-            drop(socket.write_all(input.as_bytes()).await);
+        for sockets in sockets.chunks_mut(CONNECTION_COUNT / 20) {
+            for socket in sockets {
+                // The node may have closed it.
+                drop(socket.write_all(input.as_bytes()).await);
+            }
+            // An evicted connection frees its buffers only when its task runs.
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }
         let check_connections = || async {
             let count = client.get_metrics().await?.get_value("flotilla_client_connections");
@@ -74,7 +78,7 @@ async fn connections_outside_the_budgets_hold_bounded_memory() {
         };
         wait_until("the node has closed connections", check_connections).await.unwrap();
         let added_bytes = get_peak_bytes(&cluster) - initial_bytes;
-        assert!(added_bytes < 600 << 20, "{added_bytes} bytes");
+        assert!(added_bytes < 600 << 20, "{added_bytes} bytes for {input:.90}");
         assert_eq!(count_items(&client).await, 0);
     }
 }
