@@ -7,7 +7,7 @@
 | Deleted last batches; an emptied log bucket; a copy with the original's name; an export without one log bucket | [deleted-last-batches.md](bugs/deleted-last-batches.md), [zones.md](zones.md), [bucket-generation.md](bucket-generation.md), [export-shows-pending-commit.md](bugs/export-shows-pending-commit.md) |
 | A copy with the original's archive; a damaged generation | [gaps-in-the-generation.md](bugs/gaps-in-the-generation.md) |
 | A change by a wrong clock | [one-change-by-a-wrong-clock.md](bugs/one-change-by-a-wrong-clock.md) |
-| A recent fork; the archive after a large takeover, or after a copy is put back | [archive-completeness.md](archive-completeness.md) |
+| A recent fork; the archive after a large takeover, or after a copy is put back | [archive-completeness.md](archive-completeness.md), [archive-continued-from-a-copy.md](bugs/archive-continued-from-a-copy.md) |
 | Defects of clients | [client-defects.md](client-defects.md), [replica-client-defects.md](replica-client-defects.md), [turso-push.md](turso-push.md), [python-repeated-reads.md](python-repeated-reads.md) |
 | libSQL replicas of an older copy | [libsql-frame-numbers.md](libsql-frame-numbers.md). Only `repair` and a recovery raise `rollback_time_ms`. The adoption of a copy could, and so could an operator's option |
 | A resent write after a refusal | Not tried. `OUTCOME_UNKNOWN` would hide every rate limit from these clients, so the owner should remember the redirect keys that it has refused. `refusal_of_a_resent_write_is_final` |

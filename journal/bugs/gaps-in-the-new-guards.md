@@ -15,3 +15,14 @@
 
 The first test sent its 8,000 heads in one burst, and once saw a peak of 731 MB with the fix, against 1,371 MB without it. It now sends them within 2 s.
 The likely cause, which was not confirmed, is that an evicted connection frees its buffers only when its task runs. So a burst can exceed the pool's 128 MiB for a moment.
+
+## Three more, in these fixes
+
+A third independent model tester found them.
+
+- **A head in two parts aborted a draining or fenced node.** The new measure of a head read the pool's task-local count, outside of which hyper shuts down. The socket now counts the plaintext that hyper has read.
+  Test: `head_that_ends_during_a_drain_is_answered`.
+- With TLS, that measure included a whole record of the body, so the pool cut valid uploads. The same change corrects it.
+- Fragments that arrived with the handshake's last message were not counted. The first wait for a request now starts with the handshake's input beyond 8 KiB.
+
+The last two have only the tester's scripts, and no test.

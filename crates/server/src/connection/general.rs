@@ -23,7 +23,7 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::http::HttpService;
-use super::overhead::{get_input_bytes, is_authenticated, set_authenticated};
+use super::overhead::{is_authenticated, set_authenticated};
 use super::socket::{ClientSocket, Phase, SocketStatus};
 use crate::limits::CHUNK_BYTES;
 
@@ -45,11 +45,11 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
         // Hyper can be pending between its last response and the close, so such a connection stays with it.
         let may_close = &AtomicBool::new(false);
         let has_large_head = &AtomicBool::new(false);
-        let unread_bytes = socket.get_unread_bytes();
+        status.read_bytes.store(0, Relaxed);
         let service = service_fn(|request: Request<Incoming>| {
             set_authenticated(false);
             // The parsed head would lack its whitespace.
-            let head_bytes = unread_bytes + get_input_bytes();
+            let head_bytes = status.read_bytes.load(Relaxed);
             has_large_head.fetch_or(head_bytes > MAX_SMALL_HEAD_BYTES, Relaxed);
             let mut options = request.headers().get_all(CONNECTION).iter();
             let is_persistent = request.version() == Version::HTTP_11

@@ -11,16 +11,20 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::Response;
 use flotilla_runtime::CancellationToken;
+use futures::TryFutureExt;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 
-use super::overhead::{OverheadPool, get_input_bytes, record_input};
+use super::overhead::{OverheadPool, add_input_bytes, get_input_bytes, record_input};
 use super::small_requests::{parse_head, read_input, read_request, write_response};
 use super::socket::{ClientSocket, Phase, SocketStatus};
 use crate::limits::SOCKET_TIMEOUT;
 use crate::routes::route_request;
 use crate::state::ServerState;
+
+/// A client sends less in its handshake. TLS may still buffer what it has read beyond that.
+const MAX_HANDSHAKE_BYTES: usize = 8 << 10;
 
 pub async fn serve_connection(
     state: &Arc<ServerState>,
@@ -37,13 +41,14 @@ pub async fn serve_connection(
         overhead_pool: &state.overhead_pool,
     };
     let Some(acceptor) = &state.config.tls_acceptor else {
-        return service.serve_stream(stream).await;
+        return service.serve_stream(stream, 0).await;
     };
     // Boxed, so that the TLS state does not enlarge the tasks of plain connections.
     Box::pin(async {
-        let handshake = state.overhead_pool.run_connection(acceptor.accept(stream), || false);
-        let stream = tokio::time::timeout(SOCKET_TIMEOUT, handshake).await???;
-        service.serve_stream(stream).await
+        let handshake = acceptor.accept(stream).map_ok(|stream| (stream, get_input_bytes()));
+        let handshake = state.overhead_pool.run_connection(handshake, || false);
+        let (stream, input_bytes) = tokio::time::timeout(SOCKET_TIMEOUT, handshake).await???;
+        service.serve_stream(stream, input_bytes.saturating_sub(MAX_HANDSHAKE_BYTES)).await
     })
     .await
 }
@@ -57,7 +62,7 @@ pub(super) struct HttpService<'a, H> {
 }
 
 impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
-    pub async fn serve_stream<S>(&self, stream: S) -> io::Result<()>
+    pub async fn serve_stream<S>(&self, stream: S, mut buffered_bytes: usize) -> io::Result<()>
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
@@ -68,8 +73,11 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
         loop {
             let input = {
                 // TLS can buffer input that yields no plaintext.
-                let (input, has_no_input) =
-                    (pin!(read_input(&mut socket)), || get_input_bytes() == 0);
+                let input = pin!(async {
+                    add_input_bytes(std::mem::take(&mut buffered_bytes));
+                    read_input(&mut socket).await
+                });
+                let has_no_input = || get_input_bytes() == 0;
                 tokio::select! {
                     biased;
                     input = self.overhead_pool.run_connection(input, has_no_input) => input??,

@@ -30,7 +30,11 @@ tokio::task_local! {
 
 /// Records that the connection of the calling task has read `input`.
 pub fn record_input(input: &[u8]) {
-    let _ = USAGE.try_with(|usage| usage.input_bytes.update(|count| count + input.len()));
+    add_input_bytes(input.len());
+}
+
+pub fn add_input_bytes(byte_count: usize) {
+    let _ = USAGE.try_with(|usage| usage.input_bytes.update(|count| count + byte_count));
 }
 
 /// Records whether the current request of the calling task's connection has shown a valid token. Returns the previous value.

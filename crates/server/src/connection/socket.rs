@@ -5,8 +5,8 @@ use std::io::{self, IoSlice};
 use std::mem::take;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -48,6 +48,8 @@ pub enum Phase {
 pub struct SocketStatus {
     phase: Mutex<Phase>,
     pub has_unread_body: AtomicBool,
+    /// The plaintext that reads have returned since hyper took the socket.
+    pub read_bytes: AtomicUsize,
     has_unflushed_output: AtomicBool,
 }
 
@@ -111,10 +113,6 @@ impl<S> ClientSocket<S> {
         }
     }
 
-    pub fn get_unread_bytes(&self) -> usize {
-        self.unread_input.len()
-    }
-
     /// Lets the next reads return `input` again.
     pub fn unread_input(&mut self, input: Bytes) {
         if !self.unread_input.is_empty() {
@@ -145,7 +143,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
     ) -> Poll<io::Result<()>> {
         let this = &mut *self;
         let mut input = take(&mut this.unread_input);
-        let is_new_input = input.is_empty();
+        let (is_new_input, free_bytes) = (input.is_empty(), buffer.remaining());
         let result = if is_new_input {
             Pin::new(&mut this.stream).poll_read(context, buffer)
         } else {
@@ -155,6 +153,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
         };
         let mut phase = this.status.phase.lock();
         if result.is_ready() {
+            this.status.read_bytes.fetch_add(free_bytes - buffer.remaining(), Relaxed);
             // The buffer of incomplete headers grows with each further read.
             if is_new_input && matches!(*phase, Phase::ReadingHeaders(_)) && is_memory_exhausted() {
                 return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));

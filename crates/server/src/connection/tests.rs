@@ -76,7 +76,7 @@ async fn exchange_pieces(pieces: &[Vec<u8>], uses_only_hyper: bool) -> (String, 
     let (server, client) = duplex(4096);
     let serve = async {
         if !uses_only_hyper {
-            return drop(service.serve_stream(server).await);
+            return drop(service.serve_stream(server, 0).await);
         }
         let status = Arc::new(SocketStatus::default());
         let mut socket = ClientSocket::new(server, status.clone());
@@ -220,7 +220,9 @@ async fn stalled_cursor_is_dropped_by_a_disconnection() {
         client.write_all(PIPELINE.replace("/v2/pipeline", "/v3/cursor").as_bytes()).await.unwrap();
         client.read_u8().await.unwrap();
     };
-    assert!(tokio::join!(timeout(100 * STEP, service.serve_stream(server)), run_client).0.is_ok());
+    assert!(
+        tokio::join!(timeout(100 * STEP, service.serve_stream(server, 0)), run_client).0.is_ok()
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -247,7 +249,7 @@ async fn running_pipeline_is_dropped_by_a_disconnection_but_not_by_the_next_requ
             output.matches("200 OK").count()
         };
         assert_eq!(
-            tokio::join!(service.serve_stream(server), run_client).1,
+            tokio::join!(service.serve_stream(server, 0), run_client).1,
             expected_count as usize
         );
     }
@@ -271,7 +273,7 @@ async fn connection_closes_after_its_last_streamed_response() {
                 client.write_all(request.as_bytes()).await.unwrap();
                 timeout(100 * STEP, client.read_to_string(&mut String::new())).await.is_ok()
             };
-            let (_, is_closed) = tokio::join!(service.serve_stream(server), run_client);
+            let (_, is_closed) = tokio::join!(service.serve_stream(server, 0), run_client);
             assert!(is_closed, "{head:?} with pending_count {pending_count} stays open");
         }
     }
@@ -310,8 +312,33 @@ async fn idle_connections_that_buffer_input_are_evicted() {
         overhead_pool: &Default::default(),
     };
     let serve_stream =
-        |_| Box::pin(service.serve_stream(tokio::io::join(BufferingReader, tokio::io::sink())));
+        |_| Box::pin(service.serve_stream(tokio::io::join(BufferingReader, tokio::io::sink()), 0));
     let connections = futures::future::select_all((0..1000).map(serve_stream));
     let (result, ..) = timeout(Duration::from_secs(60), connections).await.unwrap();
     assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::OutOfMemory);
+}
+
+#[tokio::test(start_paused = true)]
+async fn head_that_ends_during_a_drain_is_answered() {
+    let token = CancellationToken::new();
+    let service = HttpService {
+        handle_request: echo_request,
+        is_fenced: &|| false,
+        stop_accepting: &token,
+        close_idle: &token,
+        overhead_pool: &Default::default(),
+    };
+    let (server, mut client) = duplex(4096);
+    let send_request = async {
+        client.write_all(&PIPELINE.as_bytes()[..10]).await.unwrap();
+        sleep(STEP).await;
+        token.cancel();
+        sleep(STEP).await;
+        client.write_all(&PIPELINE.as_bytes()[10..]).await.unwrap();
+        let mut response = String::new();
+        client.read_to_string(&mut response).await.unwrap();
+        response
+    };
+    let (_, response) = tokio::join!(service.serve_stream(server, 0), send_request);
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, get_database_name};
-use flotilla_format::keys::GENERATION_KEY;
+use flotilla_format::keys::{GENERATION_KEY, GENERATION_MARKER_PREFIX};
 use flotilla_node::Operation;
 
 use super::script::{require_success, run_script, wait_for_condition};
@@ -168,6 +168,11 @@ pub async fn run_overwritten_main_bucket() -> Result<(), Failure> {
         let has_new_buckets = !log_bucket_numbers.is_empty() && random::generate_bool(0.5);
         if has_new_buckets {
             cluster.set_log_bucket_numbers([3, 4, 5]);
+        } else if !log_bucket_numbers.is_empty() {
+            // The log buckets alone must expose it too.
+            for marker in cluster.store.list_objects(GENERATION_MARKER_PREFIX) {
+                cluster.store.replace_object(&marker.key, None);
+            }
         }
         cluster.machines[0].start();
         sleep(RUN_TIME).await;
@@ -193,7 +198,7 @@ pub async fn run_change_without_generation() -> Result<(), Failure> {
         cluster.write_all_databases(Target::Only(0)).await?;
         let log_bucket_numbers = cluster.get_log_bucket_numbers();
         let _cuts = cluster.cut_from_peers(0);
-        let _outage = cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
+        let outage = cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
             request.machine == 0 && request.bucket.is_none()
         });
         sleep(Duration::from_secs(1)).await;
@@ -206,6 +211,9 @@ pub async fn run_change_without_generation() -> Result<(), Failure> {
             cluster.machines[1].kill();
             cluster.set_log_bucket_numbers(log_bucket_numbers);
         }
+        // The running node writes the generation again.
+        drop(outage);
+        sleep(RUN_TIME).await;
         Ok(())
     })
     .await
