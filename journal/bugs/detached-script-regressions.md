@@ -29,3 +29,11 @@ Its cost: if the response to the first script is lost and Python runs the same t
 - **Twins.** The record passed to a later transaction that the same request had begun and aborted. A script's leading `ROLLBACK` failed, and hid its `BEGIN`. A failed script was rolled back although a `BEGIN` followed its last `COMMIT`.
 - **Tests.** `transaction_that_a_script_begins_after_a_failed_commit_stays_open` and `script_never_autocommits_after_the_abort_of_a_transaction_that_followed_a_commit` failed before.
 - **Cost.** If a repair script has its own `BEGIN`, the next `commit()` succeeds and commits only that script.
+
+## That fix committed half of a script with a savepoint
+
+- **Found by** another independent model tester, before the release.
+- **How it showed.** After a failed `COMMIT`, a script failed between `SAVEPOINT` and `RELEASE`, and `commit()` committed its first half without an error. And after a script's own `BEGIN` and `COMMIT`, the next write failed with the old abort.
+- **Cause.** Only `COMMIT` and `ROLLBACK` counted as the end of a script's transaction. The old abort was restored whenever the script left no transaction.
+- **Fix.** The outermost `RELEASE` counts too, so the failed script is rolled back and `commit()` raises. A successful script with its own `BEGIN` replaces the old abort.
+- **Tests.** `test_failed_script_after_a_failed_commit_commits_nothing` and `test_transaction_of_a_script_replaces_that_of_a_failed_commit` failed before, with the real client.

@@ -1,4 +1,5 @@
 import contextlib
+from typing import Any
 
 import pytest
 from connections import ABORTING_INSERT, PARENT_AND_CHILD, connect, start_lossy_proxy
@@ -176,6 +177,44 @@ def test_script_runs_after_the_commit_of_an_aborted_transaction(
     assert not connection.in_transaction
     connection.commit()
     assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]
+
+
+def connect_with_failed_commit(database: Database) -> Any:
+    connection = connect(database)
+    connection.executescript("CREATE TABLE items (value UNIQUE); INSERT INTO items VALUES (1);")
+    with pytest.raises(ValueError, match="UNIQUE"):
+        connection.execute("INSERT OR ROLLBACK INTO items VALUES (1)")
+    with pytest.raises(ValueError, match="ROLLBACK"):
+        connection.commit()
+    return connection
+
+
+@pytest.mark.parametrize(
+    ("begin", "end"),
+    [
+        ("BEGIN", "COMMIT"),
+        ("SAVEPOINT a", "RELEASE SAVEPOINT A"),
+        ("SAVEPOINT a; SAVEPOINT b", "RELEASE b; RELEASE a"),
+        ("SAVEPOINT a; RELEASE a; SAVEPOINT b", "RELEASE b"),
+    ],
+)
+def test_failed_script_after_a_failed_commit_commits_nothing(
+    database: Database, begin: str, end: str
+) -> None:
+    connection = connect_with_failed_commit(database)
+    inserts = "INSERT INTO items VALUES (2); INSERT INTO items VALUES (1)"
+    connection.executescript(f"{begin}; {inserts}; {end};")
+    with pytest.raises(ValueError, match="ROLLBACK"):
+        connection.commit()
+    assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]
+
+
+def test_transaction_of_a_script_replaces_that_of_a_failed_commit(database: Database) -> None:
+    connection = connect_with_failed_commit(database)
+    connection.executescript("BEGIN; INSERT INTO items VALUES (2); COMMIT;")
+    connection.execute("INSERT INTO items VALUES (3)")
+    connection.commit()
+    assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,), (2,), (3,)]
 
 
 def test_script_after_a_deferred_violation_runs_and_repairs_nothing(database: Database) -> None:

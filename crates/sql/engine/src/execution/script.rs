@@ -57,13 +57,17 @@ impl Execution<'_> {
         let transaction = std::mem::replace(&mut self.stream.transaction, Transaction::None);
         self.run_batch(steps)?;
         // Outside a transaction, the client sends `close` with a script that ends its own.
-        if self.last_error.is_some() && ends_last_transaction(steps) {
+        let is_savepoint = self.begin_kind == Some(StatementKind::Savepoint);
+        if self.last_error.is_some() && ends_last_transaction(steps, is_savepoint) {
             self.roll_back_connection()?;
             self.stream.transaction = Transaction::None;
         }
-        // After a constraint, the script may be a repair. The COMMIT that follows it must not succeed, unless it
-        // belongs to a transaction that the script has begun.
+        // After a constraint, the script may be a repair. The COMMIT that follows it must not succeed, unless the
+        // script's own BEGIN has replaced the aborted transaction.
+        let is_replaced =
+            self.last_error.is_none() && self.begin_kind.is_some_and(StatementKind::is_begin);
         if self.stream.is_autocommit()
+            && !is_replaced
             && matches!(&transaction, Transaction::Aborted(abort) if abort.error.code == ABORTED_CODE)
         {
             self.stream.transaction = transaction;
@@ -73,12 +77,12 @@ impl Execution<'_> {
     }
 }
 
-/// Returns whether `steps` have a COMMIT or a ROLLBACK that no BEGIN follows.
-fn ends_last_transaction(steps: &[BatchStep]) -> bool {
+/// Returns whether `steps` have a COMMIT, a ROLLBACK or, if `is_savepoint`, an outermost RELEASE that no BEGIN follows.
+fn ends_last_transaction(steps: &[BatchStep], is_savepoint: bool) -> bool {
     let is_begin = |step: &BatchStep| match &step.statement.sql {
         SqlSource::Text(text) => StatementKind::classify(text).is_begin(),
         SqlSource::Stored(_) => false,
     };
-    find_last_transaction_end(steps, false)
+    find_last_transaction_end(steps, is_savepoint)
         .is_some_and(|index| !steps[index..].iter().any(is_begin))
 }
