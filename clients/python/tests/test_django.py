@@ -230,6 +230,21 @@ def test_bulk_create_leaves_room_for_the_parameters_of_expressions(shop):
     assert len(shop.Customer.objects.bulk_create(rows)) == 2000
 
 
+def test_bulk_create_counts_the_parameters_of_defaults_and_functions(shop):
+    default = models.expressions.DatabaseDefault(Value(1), models.BigIntegerField())
+    for balance in [default, Value(1), functions.Now()]:
+        rows = [shop.Customer(name=Value("a"), balance=balance)] * 15_000
+        fields = [shop.Customer._meta.get_field(name) for name in ["name", "balance"]]
+        assert connection.ops.bulk_batch_size(fields, rows) == 15_000
+
+
+def test_bulk_create_of_one_field_leaves_room_for_a_subquery(shop):
+    subquery = models.Subquery(shop.Customer.objects.filter(pk__in=range(40)).values("name"))
+    rows = [shop.Customer(name=subquery)] * 1000
+    batch_size = connection.ops.bulk_batch_size([shop.Customer._meta.get_field("name")], rows)
+    assert batch_size * 40 <= 32_766
+
+
 def test_regex_lookups_have_the_meaning_of_python(shop):
     generator = random.Random(1)
     characters = "ab1 \n\r<>[]{}&-:_,é\u0130\u0131iI²\u0301\x1c"

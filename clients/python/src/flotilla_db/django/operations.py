@@ -4,7 +4,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from django.db.backends.sqlite3 import operations as sqlite_operations
-from django.db.models import Value
+from django.db.models import ExpressionWrapper, F, Func, Value
+from django.db.models.expressions import CombinedExpression, DatabaseDefault
 
 from flotilla_db.batches import estimate_row_bytes, limit_batch_size
 from flotilla_db.values import adapt_value
@@ -13,11 +14,22 @@ from flotilla_db.values import adapt_value
 _MAX_BATCH_PARAMETER_COUNT = 30_000
 #: The time of the CASE expressions of `bulk_update` is quadratic in its rows.
 _MAX_UPDATE_ROW_COUNT = 1000
+#: The estimate for an expression whose parameters are unknown until it is compiled.
+_UNKNOWN_PARAMETER_COUNT = 32
+#: Django's own limit for one field, which leaves 65 parameters for such an expression.
+_MAX_SINGLE_FIELD_ROW_COUNT = 500
 
 
 def _estimate_parameter_count(value: object) -> int:
-    """An expression is not compiled yet, so it gets a margin."""
-    return 32 if hasattr(value, "resolve_expression") else 1
+    if not hasattr(value, "resolve_expression") or isinstance(value, Value | F):
+        return 1
+    if isinstance(value, DatabaseDefault):
+        return _estimate_parameter_count(value.expression)  # type: ignore[attr-defined]
+    if isinstance(value, Func | CombinedExpression | ExpressionWrapper):
+        counts = list(map(_estimate_parameter_count, value.get_source_expressions()))
+        # A function can add parameters to its arguments: `Trunc` adds a unit and two time zones.
+        return sum(counts) + 3 if counts else 1
+    return _UNKNOWN_PARAMETER_COUNT
 
 
 def format_literal(parameter: object) -> str:
@@ -48,6 +60,8 @@ class DatabaseOperations(sqlite_operations.DatabaseOperations):
             return limit_batch_size(row_sizes, super().bulk_batch_size(fields, objs))
         parameter_count = max(sum(map(_estimate_parameter_count, list_values(row))) for row in objs)
         max_row_count = len(objs)
+        if len(fields) == 1 and parameter_count >= _UNKNOWN_PARAMETER_COUNT:
+            max_row_count = _MAX_SINGLE_FIELD_ROW_COUNT
         # `bulk_update` passes the primary key twice, but sends it again for each field.
         if len(fields) > 2 and fields[0] is fields[1]:
             parameter_count += len(fields) - 3
