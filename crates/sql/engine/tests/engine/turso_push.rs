@@ -272,3 +272,74 @@ fn push_may_have_equal_batches() {
     assert!(send_push(&client, 10, &batch).unwrap().contains("an earlier request"));
     assert_eq!(client.execute("SELECT count(*) FROM tags WHERE value = 2"), "6");
 }
+
+#[test]
+fn push_that_reuses_the_key_of_a_cascaded_row_is_refused_while_that_row_has_children() {
+    let upsert_order = |id: u32, user_id: u32| {
+        let sql = r#"INSERT INTO "orders"("id", "user_id") VALUES (?,?) ON CONFLICT("id") DO UPDATE SET "user_id" = excluded."user_id""#;
+        (sql, json!([id, user_id]))
+    };
+    let delete_user = || (DELETE_USER, json!([1]));
+    let upsert_line = r#"INSERT INTO "lines"("id", "order_id") VALUES (?,?) ON CONFLICT("id") DO UPDATE SET "order_id" = excluded."order_id""#;
+    let mut client = create_shop();
+    client.execute_all(&[
+        "CREATE TABLE lines (id INTEGER PRIMARY KEY, order_id REFERENCES orders ON DELETE CASCADE)",
+        "CREATE TABLE notes (line_id REFERENCES lines ON DELETE SET NULL)",
+        "INSERT INTO users VALUES (2, 'b', 'x')",
+        "UPDATE orders SET user_id = 2 WHERE id = 2",
+        "INSERT INTO lines SELECT value, 1 + (value = 50) FROM generate_series(1, 50)",
+        "INSERT INTO notes VALUES (1)",
+    ]);
+    for changes in [
+        vec![delete_user(), upsert_order(1, 2)],
+        vec![delete_user(), (INSERT_USER, json!([1, "c", "y"])), upsert_order(1, 1)],
+        vec![delete_user(), (upsert_line, json!([1, 2]))],
+    ] {
+        let error = send_push(&client, 9, &changes).unwrap_or_default();
+        assert!(error.contains("reused a key"), "{changes:?}: {error}");
+    }
+
+    client.execute("DELETE FROM lines WHERE order_id = 1");
+    let changes = [delete_user(), upsert_order(1, 2), upsert_order(2, 2)];
+    assert_eq!(send_push(&client, 9, &changes), None);
+    assert_eq!(client.execute("SELECT * FROM orders, lines"), "1,2,50,2;2,2,50,2");
+}
+
+#[test]
+fn push_may_reuse_the_unique_value_of_a_child_whose_delete_is_lost() {
+    let mut client = create_shop();
+    client.execute_all(&[
+        "CREATE TABLE logins (user_id REFERENCES users ON DELETE CASCADE, email UNIQUE)",
+        "INSERT INTO users VALUES (2, 'b', 'x')",
+        "INSERT INTO logins VALUES (1, 'first'), (2, 'second')",
+    ]);
+    let insert_login =
+        |email| (r#"INSERT INTO "logins"("user_id", "email") VALUES (?,?)"#, json!([2, email]));
+    let changes = [(DELETE_USER, json!([1])), insert_login("second")];
+    assert!(send_push(&client, 9, &changes).unwrap_or_default().contains("UNIQUE"));
+    assert_eq!(client.execute(ORDER_IDS), "1;2");
+
+    let changes = [
+        (DELETE_USER, json!([1])),
+        insert_login("first"),
+        (r#"DELETE FROM "users" WHERE "id" IS ?"#, json!([2])),
+        (INSERT_USER, json!([2, "c", "y"])),
+    ];
+    assert_eq!(send_push(&client, 9, &changes), None);
+    assert_eq!(client.execute("SELECT * FROM logins ORDER BY email"), "2,first;2,second");
+}
+
+#[test]
+#[should_panic(expected = "reused a key")]
+fn known_issue_push_may_reuse_the_key_of_a_cascaded_row_with_children() {
+    let mut client = create_shop();
+    client.execute_all(&[
+        "CREATE TABLE lines (order_id REFERENCES orders ON DELETE CASCADE)",
+        "INSERT INTO users VALUES (2, 'b', 'x')",
+        "INSERT INTO lines VALUES (1)",
+    ]);
+    let upsert_order = r#"INSERT INTO "orders"("id", "user_id") VALUES (?,?) ON CONFLICT("id") DO UPDATE SET "user_id" = excluded."user_id""#;
+    let changes = [(DELETE_USER, json!([1])), (upsert_order, json!([1, 2]))];
+    assert_eq!(send_push(&client, 9, &changes), None);
+    assert_eq!(client.execute("SELECT count(*) FROM lines"), "0");
+}

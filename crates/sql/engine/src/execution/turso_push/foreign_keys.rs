@@ -3,7 +3,7 @@
 //! The replica's keys may be off, a batch may end between a parent and its children, and before version 0.8 the
 //! client loses some rows of its actions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use flotilla_hrana::{BatchStep, Value as Argument};
@@ -56,6 +56,8 @@ struct Removal {
     new_values: Option<Vec<Value>>,
     /// Whether the row had children, and the client may have lost their changes.
     may_lack_changes: bool,
+    /// Whether the push lacks the row's own DELETE, so that the number of lost changes has no known bound.
+    is_inferred: bool,
 }
 
 #[derive(Default)]
@@ -63,6 +65,10 @@ pub(super) struct ForeignKeyActions {
     /// `None` until a step needs them.
     keys: Option<Vec<Rc<ForeignKey>>>,
     removals: Vec<Removal>,
+    /// How many of `removals` `run_lost_actions` has examined.
+    examined_count: usize,
+    /// The referenced values of the rows whose cascaded DELETE the client may have lost.
+    descendant_keys: BTreeSet<(Rc<ForeignKey>, String)>,
 }
 
 impl ForeignKeyActions {
@@ -130,12 +136,81 @@ impl ForeignKeyActions {
             // Version 0.8, which loses no change, compares with IS.
             let may_lack_changes = change.key.iter().any(|term| !term.matches_null)
                 && !key.list_children(connection, &old_values, "1", 1)?.is_empty();
-            let key = key.clone();
-            let removal =
-                Removal { key, action, step_index, old_values, new_values, may_lack_changes };
-            self.removals.push(removal);
+            if may_lack_changes && is_delete && action == Action::Cascade {
+                collect_descendant_keys(
+                    connection,
+                    keys,
+                    key,
+                    &old_values,
+                    &mut self.descendant_keys,
+                )?;
+            }
+            self.removals.push(Removal {
+                key: key.clone(),
+                action,
+                step_index,
+                old_values,
+                new_values,
+                may_lack_changes,
+                is_inferred: false,
+            });
         }
         Ok(())
+    }
+
+    /// Call it before the step that runs the INSERT `change`, which would overwrite a row whose DELETE is lost.
+    pub fn record_reused_descendants(
+        &mut self,
+        connection: &Connection,
+        step_index: usize,
+        change: &RowChange,
+        arguments: &[Argument],
+    ) -> Result<(), Failure> {
+        if self.descendant_keys.is_empty() {
+            return Ok(());
+        }
+        let keys = load_keys(&mut self.keys, connection)?;
+        for key in keys.iter().filter(|key| key.parent.eq_ignore_ascii_case(&change.table)) {
+            let values = key.columns.iter().map(|column| {
+                let mut names = change.assigned_columns.iter();
+                let index = names.position(|name| name.eq_ignore_ascii_case(&column.parent))?;
+                arguments.get(index).map(convert_argument)
+            });
+            let (Some(action), Some(old_values)) =
+                (key.on_delete, values.collect::<Option<Vec<_>>>())
+            else {
+                continue;
+            };
+            if self.descendant_keys.remove(&(key.clone(), format_values(&old_values)))
+                && !key.list_children(connection, &old_values, "1", 1)?.is_empty()
+            {
+                self.removals.push(Removal {
+                    key: key.clone(),
+                    action,
+                    step_index,
+                    old_values,
+                    new_values: None,
+                    may_lack_changes: true,
+                    is_inferred: true,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the actions of absent keys whose changes the client may have lost.
+    pub fn run_lost_actions(&mut self, connection: &Connection) -> Result<(), Failure> {
+        let start = std::mem::replace(&mut self.examined_count, self.removals.len());
+        let keys = load_keys(&mut self.keys, connection)?;
+        let removals = Vec::from_iter(self.removals[start..].iter().filter(|removal| {
+            removal.may_lack_changes && keys.binary_search(&removal.key).is_ok()
+        }));
+        if removals.is_empty() {
+            return Ok(());
+        }
+        connection.restore_foreign_key_actions();
+        removals.iter().try_for_each(|removal| removal.run_action_on_orphans(connection))?;
+        Ok(connection.replace_foreign_key_actions()?)
     }
 
     /// Call it before the COMMIT of the push `steps`.
@@ -180,7 +255,7 @@ impl ForeignKeyActions {
                     write_index.is_none_or(|index| *index < removal.step_index)
                 });
                 // Each step displaces at most one change in the client's log, so more children show that its keys are off.
-                if (1..steps.len()).contains(&children.len()) {
+                if !children.is_empty() && (removal.is_inferred || children.len() < steps.len()) {
                     return refuse_push(format!(
                         "the replica has removed and reused a key of table {:?}, and before version 0.8 the \
                          client does not show whether it has kept that key's rows in table {:?}; UPDATE \
@@ -259,6 +334,33 @@ impl ForeignKey {
             format!("SELECT {columns} FROM main.{child} AS child WHERE {condition} LIMIT {limit}");
         query(connection, &sql, values)
     }
+}
+
+/// Adds to `descendant_keys` the referenced values of each row to which `key` cascades from the parent with `values`.
+fn collect_descendant_keys(
+    connection: &Connection,
+    keys: &[Rc<ForeignKey>],
+    key: &ForeignKey,
+    values: &[Value],
+    descendant_keys: &mut BTreeSet<(Rc<ForeignKey>, String)>,
+) -> Result<(), Failure> {
+    let mut pending = vec![(key, values.to_vec())];
+    while let Some((key, values)) = pending.pop() {
+        for next_key in keys {
+            if next_key.on_delete.is_none() || !next_key.parent.eq_ignore_ascii_case(&key.child) {
+                continue;
+            }
+            let columns = next_key.join_columns(", ", |_, column| quote_identifier(&column.parent));
+            for row in key.list_children(connection, &values, &columns, usize::MAX / 2)? {
+                if descendant_keys.insert((next_key.clone(), format_values(&row)))
+                    && next_key.on_delete == Some(Action::Cascade)
+                {
+                    pending.push((next_key, row));
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns the sorted keys of the main schema, which `cache` keeps.

@@ -189,16 +189,33 @@ impl Execution<'_> {
         let sql = get_text(statement);
         let change = RowChange::parse(sql);
         let is_schema_change = Lexer::new(sql).accept(&["CREATE", "ALTER", "DROP"]);
-        if let Some(change) = change.as_ref().filter(|change| !change.key.is_empty()) {
+        if let Some(change) = &change {
+            let (actions, arguments) = (&mut push.actions, &statement.arguments);
             self.with_connection(StatementKind::Query, |connection, _| {
-                push.actions.record_removals(connection, index, change, &statement.arguments)
+                match change.key.is_empty() {
+                    true => actions.record_reused_descendants(connection, index, change, arguments),
+                    false => actions.record_removals(connection, index, change, arguments),
+                }
             })?;
         } else if is_schema_change {
             self.with_connection(StatementKind::Query, |connection, _| {
                 push.new_tables.check_schema_change(connection, sql)
             })?;
         }
-        self.execute(statement)?;
+        if let Some(error) = separate_failure(self.execute(statement))? {
+            // A child whose change the client has lost may still have the unique value.
+            let should_retry = change.is_some()
+                && error.message.starts_with("UNIQUE constraint failed")
+                && self.stream.has_open_transaction();
+            if !should_retry {
+                return Err(error.into());
+            }
+            self.output.writer.discard_statement();
+            self.with_connection(StatementKind::Query, |connection, _| {
+                push.actions.run_lost_actions(connection)
+            })?;
+            self.execute(statement)?;
+        }
         match change {
             Some(change) => self.with_connection(StatementKind::Query, |connection, _| {
                 push.check_row_change(connection, &change, &statement.arguments)
