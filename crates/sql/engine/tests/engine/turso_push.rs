@@ -343,3 +343,22 @@ fn known_issue_push_may_reuse_the_key_of_a_cascaded_row_with_children() {
     assert_eq!(send_push(&client, 9, &changes), None);
     assert_eq!(client.execute("SELECT count(*) FROM lines"), "0");
 }
+
+#[test]
+#[should_panic(expected = "UNIQUE constraint failed")]
+fn known_issue_push_may_reuse_a_parent_key_and_the_unique_value_of_its_child() {
+    let mut client = create_shop();
+    client.execute_all(&[
+        "CREATE TABLE logins (id PRIMARY KEY, user_id REFERENCES users ON DELETE CASCADE, email UNIQUE)",
+        "DELETE FROM orders",
+        "INSERT INTO logins VALUES ('old', 1, 'first')",
+    ]);
+    let insert_login = r#"INSERT INTO "logins"("id", "user_id", "email") VALUES (?,?,?)"#;
+    let changes = [
+        (DELETE_USER, json!([1])),
+        (INSERT_USER, json!([1, "b", "y"])),
+        (insert_login, json!(["new", 1, "first"])),
+    ];
+    assert_eq!(send_push(&client, 9, &changes), None);
+    assert_eq!(client.execute("SELECT id FROM logins"), "new");
+}
