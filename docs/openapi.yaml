@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Flotilla
-  version: 0.5.0
+  version: 0.6.0
   description: |
     The client port of a Flotilla node. Any node serves any request. As in sqld, the admin API calls
     a database a namespace. docs/api.md explains the error codes and the limits.

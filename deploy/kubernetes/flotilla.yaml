@@ -42,7 +42,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: flotilla
-          image: flotilla:0.5.0
+          image: flotilla:0.6.0
           args:
             - node
             - --store=s3://BUCKET/PREFIX
