@@ -13,4 +13,4 @@ The marker is now always written, at one more PUT and DELETE a second for the cl
 
 - A staging copy accepts the original's archive, since it carries the same timeline. The original's recovery then exited with 0, and had the copy's rows. 0.5.0 does so too.
   No fix was tried: the archive should record its main bucket's name. `copy-with-same-archive` is expected to fail.
-- A damaged `generation` after a full stop makes the true bucket look like a copy. The error does not name the object, and `verify` does not read it. It has no test.
+- A damaged `generation` after a full stop makes the true bucket look like a copy. The error does not name the object, and `verify` does not read it. `damaged-generation` is expected to fail.

@@ -239,3 +239,12 @@ pub async fn run_copy_with_same_archive() -> Result<(), Failure> {
     })
     .await
 }
+
+/// The generation of a stopped cluster is damaged. Its nodes must start.
+pub async fn run_damaged_generation() -> Result<(), Failure> {
+    let cluster = create_stopped_cluster().await?;
+    cluster.store.replace_object(GENERATION_KEY, Some(Bytes::from_static(b"damaged")));
+    cluster.machines[0].start();
+    wait_for_condition("the start", || cluster.machines[0].is_ready()).await?;
+    cluster.verify().await
+}

@@ -212,6 +212,8 @@ pub enum Scenario {
     ChangeWithoutGeneration,
     /// A node on a copy of the main bucket names the original's archive.
     CopyWithSameArchive,
+    /// A stopped cluster with log buckets has a damaged generation.
+    DamagedGeneration,
     /// A cluster moves to another main bucket with its log buckets.
     AdoptionByCopy,
     /// An older copy is written over the main bucket.
@@ -784,6 +786,7 @@ impl Scenario {
             Self::ChangeWithoutGeneration => {
                 copied_main_bucket::run_change_without_generation().await
             }
+            Self::DamagedGeneration => copied_main_bucket::run_damaged_generation().await,
             Self::CopyWithSameArchive => copied_main_bucket::run_copy_with_same_archive().await,
             Self::RehearsedUpgrade => copied_main_bucket::run_rehearsed_upgrade().await,
             Self::AdoptionByCopy => copied_main_bucket::run_adoption_by_copy().await,

@@ -136,3 +136,10 @@ fn copy_writes_nothing_to_the_archive_of_its_original() {
         crate::count_failures(Scenario::CopyWithSameArchive, 2, "a copy has written");
     assert_eq!(failure_count, 0, "known issue: an archive does not know its main bucket");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a bucket without its generation counts as a copy")]
+fn stopped_cluster_starts_with_a_damaged_generation() {
+    let failure_count = crate::count_failures(Scenario::DamagedGeneration, 2, "the start did not");
+    assert_eq!(failure_count, 0, "known issue: a bucket without its generation counts as a copy");
+}
