@@ -43,6 +43,8 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
+- Seed 1186 of 5,000 of `random-operator-steps` failed with `TRANSFER_LOST` in its final check. With a retention of 0s, moves once left gaps in the archive.
+- A copy whose original had deleted its log once lacked its last second without an error. `--adopt-log-stores` accepts an outdated copy without a warning.
 - `three-slow-nodes` fails in 4 of its first 36 seeds: the slow node is found after 1.8 s, and sheds for over 1.2 s. Its rate in 0.5.0 was not measured.
 - A `repair` that gives up a deletion and a creation of one name may let the later tenant's external token open the earlier database.
 - The sweep of probes lists all of `log/` on S3 Express. If all GETs to one log store fail, a sealer can wait 3 s for its identity.
@@ -76,6 +78,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **SQL and clients**
 
+- Python's `libsql` once lost the writes of a script that left a `SAVEPOINT` open, also in 0.5.0. A child that matches its parent only by collation or affinity may block a Turso push of that parent's `DELETE`.
 - `ALTER COLUMN`'s guard ignores a full-text table whose content query fails, and a trigger that indexes only `typeof`.
 - Changing a `WITHOUT ROWID` key from `INT` to `REAL` once failed on another column's orphan. An inner stored JSON column was once quoted in an outer one after an upsert.
 - After a drop of a parent, each `RELEASE` scans the deferred keys. A `REGEXP` near its limit on case folding compiles for 2 s without a progress check.
