@@ -103,6 +103,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Figures of the builds from 0.2.0 to 0.4.2](earlier-figures.md)
 - [Figures of the released build](released-figures.md)
 - [What the fixes of 0.4.0 to 0.4.2 cost](cost-of-the-fixes.md)
+- [What the fixes after 0.5.0 cost](cost-of-the-fixes-after-0.5.0.md)
 - [An independent check of the promises](independent-check.md)
 - [An independent check of dry runs, compaction, shared fetches and standbys](independent-check-of-recovery.md)
 - [An independent check of release 0.5.0](independent-check-of-the-release.md)
