@@ -14,11 +14,15 @@ from datetime import datetime
 from pathlib import Path
 from statistics import fmean
 
-OWNER_PHASES = ["load", "execution", "batch", "store", "release"]
+# "pages" is the commit's own wait for the store, and "lock" its wait for other writers.
+OWNER_PHASES = ["pages", "lock", "execution", "batch", "store", "release"]
 # "transit" is the rest: both directions between the generator, the entry node and the owner.
 PHASES = ["generator", "transit", *OWNER_PHASES]
 TRACE_PATTERN = re.compile(r"^(\S+) TRACE commit_phases: body_bytes=(\d+) database=(\S+) (.*)")
 MAX_CLOCK_SKEW_US = 200_000
+# Another commit's execution takes less, unless it is an import or waits for a page.
+MIN_LOCK_WAIT_US = 5000
+SEQUENCE_ROW_COUNT = 12
 
 
 @dataclass
@@ -26,6 +30,8 @@ class Trace:
     owner: Path
     unix_us: float
     phases_us: dict[str, int]
+    # What each dependent store read has fetched.
+    round_trips: list[str]
 
 
 @dataclass
@@ -33,6 +39,7 @@ class Commit:
     owner: Path
     latency_us: int
     phases_us: dict[str, int]
+    round_trips: list[str]
 
 
 def read_traces(paths: list[Path], stride: int) -> dict[tuple[str, int], list[Trace]]:
@@ -43,7 +50,9 @@ def read_traces(paths: list[Path], stride: int) -> dict[tuple[str, int], list[Tr
                 if int(match[2]) % stride == 0:
                     phases = {name: int(us) for name, us in re.findall(r"(\w+)_us=(\d+)", match[4])}
                     unix_us = datetime.fromisoformat(match[1]).timestamp() * 1e6
-                    traces[match[3], int(match[2])].append(Trace(path, unix_us, phases))
+                    round_trips = re.findall(r"\w+", match[4].partition("round_trips=")[2])
+                    trace = Trace(path, unix_us, phases, round_trips)
+                    traces[match[3], int(match[2])].append(trace)
     return traces
 
 
@@ -64,9 +73,8 @@ def join_sample(sample: dict[str, str], traces: list[Trace]) -> Commit | None:
         return None
     phases_us = matches[0].phases_us
     transit_us = latency_us - lag_us - sum(phases_us.values())
-    return Commit(
-        matches[0].owner, latency_us, {"generator": lag_us, "transit": transit_us, **phases_us}
-    )
+    phases_us = {"generator": lag_us, "transit": transit_us, **phases_us}
+    return Commit(matches[0].owner, latency_us, phases_us, matches[0].round_trips)
 
 
 def compute_percentiles_ms(values_us: Sequence[float], percents: list[float]) -> list[float]:
@@ -110,6 +118,30 @@ def print_tables(commits: list[Commit]) -> None:
         print_row(phase, compute_percentiles_ms(p99s_us, [0, 50, 90, 100]))
 
 
+def classify_wait(commit: Commit) -> str:
+    lock_us = commit.phases_us["lock"]
+    if lock_us >= max(MIN_LOCK_WAIT_US, commit.phases_us["pages"]):
+        return "behind another writer"
+    return ["none", "1 round trip", "2 round trips", "3 or more"][min(len(commit.round_trips), 3)]
+
+
+def print_waits(commits: list[Commit]) -> None:
+    slowest = sorted(commits, key=lambda commit: commit.latency_us)[len(commits) * 99 // 100 :]
+    slowest_counts = Counter(map(classify_wait, slowest))
+    latencies_us = defaultdict(list)
+    for commit in commits:
+        latencies_us[classify_wait(commit)].append(commit.latency_us)
+    print("\n| Wait | Commits (%) | The slowest 1% (%) | p50, ms | p99, ms |\n|---|---|---|---|---|")
+    for name, values_us in sorted(latencies_us.items()):
+        shares = [100 * len(values_us) / len(commits), 100 * slowest_counts[name] / len(slowest)]
+        print_row(name, [*shares, *compute_percentiles_ms(values_us, [50, 99])])
+
+    sequences = Counter(", ".join(commit.round_trips) for commit in commits if commit.round_trips)
+    print("\n| Round trips | Commits (%) |\n|---|---|")
+    for sequence, count in sequences.most_common(SEQUENCE_ROW_COUNT):
+        print_row(sequence, [100 * count / len(commits)])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--samples", type=Path, nargs="+", required=True)
@@ -117,16 +149,21 @@ def main() -> None:
     parser.add_argument(
         "--stride", type=int, default=1, help="use only bodies whose size is a multiple of this"
     )
+    parser.add_argument("--skip", type=float, default=0, help="leave out the first seconds")
     arguments = parser.parse_args()
     traces = read_traces(arguments.logs, arguments.stride)
+    samples = list(read_samples(arguments.samples, arguments.stride))
+    start_us = min((int(sample["scheduled_unix_us"]) for sample in samples), default=0)
     results = [
         join_sample(sample, traces[sample["database"], int(sample["body_bytes"])])
-        for sample in read_samples(arguments.samples, arguments.stride)
+        for sample in samples
+        if int(sample["scheduled_unix_us"]) >= start_us + arguments.skip * 1e6
     ]
     commits = [commit for commit in results if commit]
     print(f"{len(commits)} of {len(results)} commits succeeded and have exactly one trace.\n")
     if commits:
         print_tables(commits)
+        print_waits(commits)
 
 
 if __name__ == "__main__":

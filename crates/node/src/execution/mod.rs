@@ -10,6 +10,7 @@ mod duplicates;
 mod gate;
 mod history;
 mod keyed_outcomes;
+mod page_waits;
 mod phases;
 mod pulls;
 mod push_progress;
@@ -41,6 +42,7 @@ use self::counted_requests::CountedRequests;
 use self::deletions::RecentDeletions;
 pub(crate) use self::history::describe_deletion;
 use self::keyed_outcomes::KeyedOutcomes;
+use self::page_waits::PageWaits;
 use self::rate_limiter::RateLimiter;
 use self::transfers::Transfers;
 use self::usage::UsageMeter;
@@ -111,6 +113,7 @@ struct Execution {
     abandonment: CancellationToken,
     /// Set if the request counts in its database's usage.
     meter: Option<Arc<UsageMeter>>,
+    page_waits: Arc<PageWaits>,
 }
 
 /// An execution that its caller polls. If the caller leaves, it ends in a task of its own, and holds
@@ -181,6 +184,7 @@ impl Executor {
             body_hash: 0,
             abandonment: abandonment.clone(),
             meter: None,
+            page_waits: Arc::default(),
         };
         let mut running = RunningExecution { runtime: &self.runtime, abandonment, future: None };
         let result = running.future.insert(execution.into_future(origin)).await;
@@ -229,6 +233,7 @@ impl Execution {
 
     async fn load_database(&mut self, origin: Option<Origin>) -> Result<DatabaseLease, Failure> {
         let load = self.shard.load_database(&self.request.database);
+        let load = self.page_waits.measure_read(&self.executor.runtime, "catalog", load);
         let error = match self.wait_unless_abandoned(load).await? {
             Ok(lease) => return Ok(lease),
             Err(PageError::Timeout(_)) => return Err(Failure::Moved),

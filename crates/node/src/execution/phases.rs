@@ -29,15 +29,19 @@ impl Execution {
             // The log can send the record before the engine has returned.
             let end_time = execution.end.min(send_time);
             let count_us = |start: Duration, end: Duration| end.saturating_sub(start).as_micros();
+            let waits = self.page_waits.get_times();
+            let owner_time = end_time.saturating_sub(self.arrival_time);
             tracing::trace!(
                 target: TARGET,
                 body_bytes,
                 database = %self.request.database,
-                load_us = count_us(self.arrival_time, execution.start),
-                execution_us = count_us(execution.start, end_time),
+                pages_us = waits.page_time.as_micros(),
+                lock_us = waits.lock_time.as_micros(),
+                execution_us = count_us(waits.page_time + waits.lock_time, owner_time),
                 batch_us = count_us(end_time, send_time),
                 store_us = count_us(send_time, durable_time),
                 release_us = count_us(durable_time, now),
+                round_trips = %waits.causes.join(","),
             );
         }
     }

@@ -108,11 +108,13 @@ impl Execution {
             abandonment,
         };
         let load = executor.context.page_store.load_initial_blocks(&database.version);
+        let load = self.page_waits.measure_read(&executor.runtime, "initial_load", load);
         let load_guard = self.wait_unless_abandoned(load).await?;
         let volume = ShardVolume::new(self, database, rate_charge);
         let receipt_key = self.receipt.as_ref().map(|receipt| receipt.key.clone());
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = executor.runtime.get_monotonic_time();
+        self.page_waits.record_readiness(start_time);
         let on_continuation = || running.mark_as_continuation();
         let result =
             executor.engine.execute(Arc::new(volume), request, committer, on_continuation).await;

@@ -1,5 +1,6 @@
 //! Presents a database of a shard to the SQL engine.
 
+use std::iter::repeat_n;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use flotilla_log::ConfirmationTicket;
 use flotilla_pages::{PageError, ReadHistory, Version};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
 
+use super::page_waits::{PageWaits, get_page_kind};
 use super::restrictions::RateCharge;
 use super::usage::UsageMeter;
 use super::{Execution, Executor};
@@ -35,6 +37,7 @@ pub(super) struct ShardVolume {
     receipt_key: Option<ReceiptKey>,
     rate_charge: Option<RateCharge>,
     meter: Option<Arc<UsageMeter>>,
+    page_waits: Arc<PageWaits>,
 }
 
 struct ShardSnapshot {
@@ -45,6 +48,7 @@ struct ShardSnapshot {
     /// `None` if the volume is closed, which the first read reports.
     pin: Option<Arc<VersionPin>>,
     history: ReadHistory,
+    page_waits: Arc<PageWaits>,
 }
 
 impl ShardVolume {
@@ -69,6 +73,7 @@ impl ShardVolume {
             receipt_key: receipt.as_ref().map(|receipt| receipt.key.clone()),
             rate_charge,
             meter: execution.meter.clone(),
+            page_waits: execution.page_waits.clone(),
         }
     }
 
@@ -76,7 +81,8 @@ impl ShardVolume {
         let (context, engine, shard) =
             (self.context.clone(), self.engine.clone(), self.shard.clone());
         let pin = shard.pin_version(&self.name, self.database_id, choice).ok();
-        Arc::new(ShardSnapshot { context, engine, shard, pin, history: ReadHistory::default() })
+        let (history, page_waits) = (ReadHistory::default(), self.page_waits.clone());
+        Arc::new(ShardSnapshot { context, engine, shard, pin, history, page_waits })
     }
 }
 
@@ -143,6 +149,7 @@ impl Volume for ShardVolume {
     }
 
     async fn wait_for_write_capacity(&self) -> bool {
+        self.page_waits.record_write_lock(self.context.runtime.get_monotonic_time());
         self.shard.wait_for_write_capacity(&self.name, self.database_id).await
     }
 }
@@ -188,12 +195,18 @@ impl ShardSnapshot {
         let page_store = &self.context.page_store;
         let volume_id = create_volume_id(&self.shard, version.database_id);
         let _page_wait = self.engine.upgrade().and_then(|engine| engine.begin_page_wait(volume_id));
-        match self.context.runtime.block_on(page_store.read_page(
-            version,
-            page_number,
-            &self.history,
-        )) {
-            Some(Ok(page)) => Ok(page),
+        let (runtime, history) = (&self.context.runtime, &self.history);
+        let start_time = runtime.get_monotonic_time();
+        match runtime.block_on(page_store.read_page(version, page_number, history)) {
+            Some(Ok(page)) => {
+                let (index_count, page_count) = history.take_round_trip_counts();
+                let causes = repeat_n("layer_index", index_count)
+                    .chain(repeat_n(get_page_kind(page_number, &page), page_count));
+                if index_count + page_count > 0 {
+                    self.page_waits.record_wait(runtime.get_elapsed_time(start_time), causes);
+                }
+                Ok(page)
+            }
             // The request is repeated until its own timeout, like one that waits for an owner.
             Some(Err(PageError::Timeout(_))) => Err(VolumeError::Closed),
             Some(Err(error)) if self.shard.is_serving() => {

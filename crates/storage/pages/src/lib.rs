@@ -21,6 +21,7 @@ mod prefetch;
 mod reader;
 mod recent_blocks;
 mod region;
+mod round_trips;
 mod scan;
 mod slots;
 mod version;

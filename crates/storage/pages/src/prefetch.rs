@@ -55,6 +55,7 @@ pub struct ReadHistory {
     /// `TransactionMisses::predict_next_region` plus 1, or else 0. Each read tests it.
     next_region: AtomicU32,
     pub(crate) scan: ScanHistory,
+    pub(crate) round_trips: crate::round_trips::RoundTrips,
 }
 
 impl ReadHistory {

@@ -1,6 +1,7 @@
 //! Finds the pages of a version.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use flotilla_format::{FormatError, LayerIndex, LayerPage};
@@ -92,7 +93,8 @@ impl PageStore {
             let index = match (self.read_cached_index(layer), on_miss) {
                 (Some(index), _) => index,
                 (None, OnMiss::Fail) => return Err(PageError::NotCached),
-                (None, OnMiss::Fetch(_)) => {
+                (None, OnMiss::Fetch(history)) => {
+                    history.round_trips.index_count.fetch_add(1, Relaxed);
                     self.refetch_small_database(&version.layers);
                     drop(self.fetch_indexes(layers.clone()));
                     // Boxed, so that the future of a cache hit is small.
@@ -194,6 +196,7 @@ impl PageStore {
             return Ok(value);
         }
         let OnMiss::Fetch(history) = on_miss else { return Err(PageError::NotCached) };
+        history.round_trips.page_count.fetch_add(1, Relaxed);
         self.refetch_small_database(&version.layers);
         let block = Block { layer: layer.clone(), index: range.start / BLOCK_BYTES };
         // The rest of the block would delay the replays and misses that wait for the link.
