@@ -94,7 +94,9 @@ pub struct Route {
     pub idempotency_key: Option<u64>,
     /// Whether the request goes to the database's last known owner, if that is healthy.
     pub prefers_owner: bool,
-    /// The index of that node. A response that names an owner replaces it.
+    /// How often a response with status 429 is followed at once by a repetition.
+    pub retry_count: u32,
+    /// The index of the last known owner. A response that names an owner replaces it.
     owner_index: Option<usize>,
 }
 
@@ -108,6 +110,7 @@ impl Route {
             body_bytes: 0,
             idempotency_key: None,
             prefers_owner: false,
+            retry_count: 0,
             owner_index: None,
         }
     }
@@ -219,7 +222,14 @@ impl Client {
         if route.prefers_owner {
             route.owner_index = *database.owner_index.lock();
         }
-        let result = self.post(route, &path, database.token.as_deref(), body).await;
+        let result = loop {
+            match self.post(route, &path, database.token.as_deref(), body.clone()).await {
+                Err(failure) if route.retry_count > 0 && failure.kind.starts_with("429") => {
+                    route.retry_count -= 1;
+                }
+                result => break result,
+            }
+        };
         if route.prefers_owner {
             *database.owner_index.lock() = route.owner_index;
         }

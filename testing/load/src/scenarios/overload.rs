@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use rand::RngExt;
 
@@ -22,7 +23,9 @@ use crate::run::workload::{SCENARIO_STREAM, start_commits};
 /// A commit that fails or takes longer than this shows that the cluster has not recovered.
 const RECOVERED_LATENCY_US: u32 = 100_000;
 const HEAVY_GROUP: &str = "heavy";
-const HEAVY_DATABASE_BYTES: u64 = 100_000;
+/// A node cannot tell an overload from a burst at once. The `settled` results leave out this time, or half of a
+/// shorter overload.
+const SETTLING_TIME: Duration = Duration::from_secs(8);
 
 #[derive(Args)]
 pub struct Overload {
@@ -30,11 +33,17 @@ pub struct Overload {
     #[arg(long, value_name = "PER_SECOND")]
     capacity: u32,
     /// The overload, as a multiple of --capacity
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=100))]
-    factor: u32,
+    #[arg(long, default_value_t = 2.0, value_parser = parse_factor)]
+    factor: f64,
     /// Send the overload to this many further databases, in total, instead of the workload's
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..))]
     heavy_databases: Option<u32>,
+    /// The size of each of --heavy-databases. Beyond the nodes' caches, misses limit the capacity
+    #[arg(long, value_name = "SIZE", default_value = "100KB", requires = "heavy_databases")]
+    heavy_size: ByteSize,
+    /// Repeat a request to --heavy-databases at once after status 429, up to this many times
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "heavy_databases")]
+    retries: u32,
     /// Send reads to --heavy-databases instead of updates
     #[arg(long, requires = "heavy_databases")]
     reads: bool,
@@ -43,9 +52,15 @@ pub struct Overload {
     share_connections: bool,
 }
 
+fn parse_factor(text: &str) -> Result<f64> {
+    let factor = text.parse()?;
+    ensure!((0.1..=100.0).contains(&factor), "expected a factor from 0.1 to 100");
+    Ok(factor)
+}
+
 impl Overload {
     pub fn get_group(&self) -> Option<GroupSpec> {
-        Some(GroupSpec::new(HEAVY_GROUP, self.heavy_databases?, Some(HEAVY_DATABASE_BYTES)))
+        Some(GroupSpec::new(HEAVY_GROUP, self.heavy_databases?, Some(self.heavy_size.as_u64())))
     }
 
     fn get_total_capacity(&self, run: &Run) -> f64 {
@@ -66,7 +81,7 @@ impl Overload {
 
     pub fn get_added_rate(&self, run: &Run) -> f64 {
         let standard_rate = f64::from(run.options.workload.commit_rate) * f64::from(run.scale);
-        (f64::from(self.factor) * self.get_total_capacity(run) - standard_rate).max(0.0)
+        (self.factor * self.get_total_capacity(run) - standard_rate).max(0.0)
     }
 
     pub async fn execute(
@@ -82,11 +97,12 @@ impl Overload {
         };
         match class {
             Class::Commit => start_commits(&workers, SCENARIO_STREAM, rate, window.clone()),
-            _ => start_heavy_requests(&workers, class, rate, &window),
+            _ => start_heavy_requests(&workers, class, rate, self.retries, &window),
         }
         let capacity = self.get_total_capacity(run);
         run.sleep_until(run.duration).await;
         Ok(Box::new(move |samples, report| {
+            analyze_settled_overload(samples, report, class, &window);
             analyze_overload(samples, report, class, window, capacity);
         }))
     }
@@ -96,6 +112,7 @@ fn start_heavy_requests(
     workers: &[Arc<Worker>],
     class: Class,
     rate: f64,
+    retry_count: u32,
     window: &Range<Duration>,
 ) {
     for (stream_id, worker) in (SCENARIO_STREAM..).zip(workers) {
@@ -104,7 +121,8 @@ fn start_heavy_requests(
         worker.start_open_loop(stream_id, rate, window.clone(), move |worker, time, mut rng| {
             let database = rng.random_range(databases.clone());
             async move {
-                let request = worker.begin_request(class, database, time, &mut rng);
+                let mut request = worker.begin_request(class, database, time, &mut rng);
+                request.route.retry_count = retry_count;
                 if class == Class::HeavyRead {
                     worker.send_read(request, RowChoice::Random, &mut rng).await;
                 } else {
@@ -169,4 +187,42 @@ fn analyze_overload(
         ("recovery_s", (recovery_time - window.end).as_secs_f64()),
     ];
     report.figures.extend(figures.map(|(name, value)| (name.to_owned(), value)));
+}
+
+/// Adds the figures that an overloaded node must meet. `class` is that of the overload's requests.
+fn analyze_settled_overload(
+    samples: &[Sample],
+    report: &mut Report,
+    class: Class,
+    window: &Range<Duration>,
+) {
+    let settled = window.start + SETTLING_TIME.min((window.end - window.start) / 2)..window.end;
+    let successes = samples.iter().filter(|sample| sample.outcome == Outcome::Success);
+    // The workload's own requests use the same capacity.
+    let is_counted = |sample: &&Sample| [class, Class::Commit].contains(&sample.class);
+    let completed_count = successes
+        .clone()
+        .filter(is_counted)
+        .filter(|sample| settled.contains(&sample.get_end_time()))
+        .count();
+    let accepted = successes
+        .filter(|sample| sample.class == class && settled.contains(&sample.get_scheduled_time()));
+    let latencies =
+        Latencies::from_values(accepted.map(|sample| (sample.latency_us.into(), sample.outcome)));
+    let timeout_count = samples.iter().filter(|sample| sample.outcome == Outcome::TimedOut).count();
+    let light_failure_count = samples.iter().filter(|sample| {
+        class != Class::Commit
+            && [Class::Commit, Class::Read].contains(&sample.class)
+            && sample.outcome != Outcome::Success
+    });
+    let settled_seconds = (settled.end - settled.start).as_secs_f64();
+    let figures = [
+        ("settled_goodput_per_s", completed_count as f64 / settled_seconds),
+        ("settled_accepted_p50_ms", latencies.p50_ms),
+        ("settled_accepted_p99_ms", latencies.p99_ms),
+        ("timed_out", timeout_count as f64),
+        ("light_failed", light_failure_count.count() as f64),
+    ];
+    report.figures.extend(figures.map(|(name, value)| (name.to_owned(), value)));
+    report.add_latencies("commit.settled", filter_commits(samples, settled));
 }
