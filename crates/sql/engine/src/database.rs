@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::activity::Activity;
-use crate::admission::{BacklogCounters, Permit, Queue};
+use crate::admission::{DatabaseUsage, NodeResources, Permit, Queue};
 use crate::connection_pool::PoolKey;
 use crate::execution::MAX_DRY_RUNS_PER_DATABASE;
 use crate::retained_connections::DatabaseCache;
@@ -76,6 +76,8 @@ pub(crate) struct Database {
     pub activity: Activity,
     pub cancellation_signal: Notify,
     pub streams: Mutex<StreamTable>,
+    pub creation_time: Duration,
+    pub usage: DatabaseUsage,
     pub request_count: Counter,
     /// The monotonic time until which the database is busy, in milliseconds.
     pub busy_end_time_ms: AtomicU64,
@@ -98,16 +100,18 @@ impl Database {
         runtime: Runtime,
         pool_key: PoolKey,
         account: Arc<MemoryAccount>,
-        backlog: &Arc<BacklogCounters>,
+        resources: &Arc<NodeResources>,
         config: &EngineConfig,
     ) -> Self {
-        let create_queue = |permit_count| Queue::new(&runtime, backlog, permit_count);
+        let create_queue = |permit_count| Queue::new(&runtime, resources, permit_count);
         Self {
             writer_queue: create_queue(1),
             reader_queue: create_queue(config.max_readers_per_database),
             transaction_queue: create_queue(config.max_readers_per_database),
             decoder_queue: create_queue(1),
             stream_permits: Arc::new(Semaphore::new(config.max_streams_per_database)),
+            creation_time: runtime.get_monotonic_time(),
+            usage: DatabaseUsage::default(),
             runtime,
             pool_key,
             cache: Arc::default(),

@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::ErrorCode;
-use crate::admission::{Admission, BacklogCounters};
+use crate::admission::{Admission, NodeResources};
 use crate::baton::{
     ABORT_PREFIX, Baton, ROLLBACK_PREFIX, decode_transaction_baton, generate_stream_id,
 };
@@ -45,7 +45,7 @@ pub struct Engine {
     pub(crate) databases: RwLock<HashMap<VolumeId, Arc<Database>, FixedState>>,
     pub(crate) volumes_with_streams: Mutex<BTreeSet<VolumeId>>,
     next_pool_key: AtomicU64,
-    pub(crate) backlog: Arc<BacklogCounters>,
+    pub(crate) resources: Arc<NodeResources>,
     pub(crate) thread_permits: ThreadPermits,
     pub(crate) dry_run_permits: Arc<Semaphore>,
     pub(crate) dry_run_budget: Arc<MemoryBudget>,
@@ -66,7 +66,7 @@ impl Engine {
             databases: RwLock::default(),
             volumes_with_streams: Mutex::default(),
             next_pool_key: AtomicU64::new(0),
-            backlog: Arc::default(),
+            resources: NodeResources::new(runtime.clone()),
             dry_run_permits: Arc::new(Semaphore::new(execution::MAX_DRY_RUNS)),
             dry_run_budget: MemoryBudget::new(execution::DRY_RUN_MEMORY_LIMITS),
             unread_pushes: Default::default(),
@@ -224,7 +224,7 @@ impl Engine {
 
     pub(crate) fn create_database(&self, runtime: Runtime, budget: &Arc<MemoryBudget>) -> Database {
         let pool_key = self.next_pool_key.fetch_add(1, Relaxed);
-        Database::new(runtime, pool_key, budget.create_account(), &self.backlog, &self.config)
+        Database::new(runtime, pool_key, budget.create_account(), &self.resources, &self.config)
     }
 
     async fn decode(

@@ -75,7 +75,9 @@ impl Engine {
             let has_low_priority = !stream.has_open_transaction() && database.record_job_start();
             let (engine, interruption) =
                 (self.clone(), JobInterruption { token: token.clone(), eviction_class });
+            let processor_wait = self.begin_processor_wait(&database);
             let run = move || {
+                drop(processor_wait);
                 let AdmittedJob { database, job, .. } = &request;
                 execution::run(
                     &engine,

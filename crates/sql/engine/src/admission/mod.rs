@@ -1,11 +1,14 @@
 //! Decides whether and when a request runs (journal/admission.md).
 //!
 //! A database has one writer and a few readers in the platform's queue of jobs, so databases are served in
-//! turn. Its other requests wait in its own `Queue`s, where an overload of the database or of the node shows as
-//! delay, and is shed.
+//! turn. Its other requests wait in its own `Queue`s, which shed an overload of the database. An overload of
+//! the node's processor or page fetches is refused at arrival, by `NodeResources`.
 
+mod growth;
 mod policy;
 mod queue;
+mod resource_policy;
+mod resources;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,13 +16,19 @@ use std::time::Duration;
 use flotilla_sqlite::Reservation;
 
 use self::policy::INTERVAL;
-use self::queue::ClockPause;
-pub(crate) use self::queue::{BacklogCounters, Permit, Queue};
+pub(crate) use self::queue::{Permit, Queue};
+use self::resource_policy::ResourceKind;
+use self::resources::ResourceWait;
+pub use self::resources::Saturation;
+pub(crate) use self::resources::{DatabaseUsage, NodeResources};
 use crate::database::{CounterGuard, Database};
 use crate::job::Job;
 use crate::refusal::may_have_baton;
 use crate::stream::{Stream, Transaction};
 use crate::{Access, Engine, ErrorCode, SqlError, VolumeId};
+
+/// The queues of a database that fetches pages may grow for this long after its first request, as after a takeover.
+const WARM_UP_TIME: Duration = Duration::from_secs(6);
 
 /// What a request holds from its admission to its end.
 #[derive(Default)]
@@ -28,10 +37,10 @@ pub(crate) struct Admission {
     _thread_permit: Option<Permit>,
 }
 
-/// A job's wait for a page from the store. The requests behind it are not refused for that time.
+/// A job's wait for a page from the store.
 pub struct PageWait {
     _guard: CounterGuard,
-    _pauses: [ClockPause; 2],
+    _wait: ResourceWait,
 }
 
 impl Database {
@@ -53,18 +62,34 @@ impl Engine {
         let database = self.databases.read().get(&id).cloned()?;
         let guard = database.page_wait_count.increment();
         database.miss_signal.notify_waiters();
-        Some(PageWait {
-            _guard: guard,
-            _pauses: [&database.writer_queue, &database.reader_queue].map(Queue::pause_clock),
-        })
+        for queue in [&database.writer_queue, &database.reader_queue] {
+            queue.set_warm_up_end_time(database.creation_time + WARM_UP_TIME);
+        }
+        let wait = self.resources.begin_wait(ResourceKind::Pages, &database.usage);
+        Some(PageWait { _guard: guard, _wait: wait })
+    }
+
+    /// Call it when a request's job is submitted, and drop the result when that starts.
+    pub(crate) fn begin_processor_wait(&self, database: &Database) -> ResourceWait {
+        self.resources.begin_wait(ResourceKind::Processor, &database.usage)
+    }
+
+    pub fn get_saturation(&self) -> Saturation {
+        self.resources.get_saturation()
+    }
+
+    /// Announces the requests that have waited for a new shard. They start no overload of the node.
+    pub fn expect_burst(&self) {
+        self.resources.expect_burst();
     }
 
     /// Refuses the first request of a stream before it is decoded. Whether it reads or writes is still
     /// unknown, but on an overloaded node both queues wait for the same processor.
     pub(crate) fn check_overload(&self, database: &Database, body: &[u8]) -> Result<(), SqlError> {
-        if !self.backlog.get_backlog(&self.runtime).is_overloaded || may_have_baton(body) {
+        if !self.resources.is_overloaded() || may_have_baton(body) {
             return Ok(());
         }
+        self.resources.check_arrival(&database.usage)?;
         database.writer_queue.check_arrival()?;
         database.reader_queue.check_arrival()
     }
@@ -87,6 +112,7 @@ impl Engine {
         }
         let mut admission = Admission::default();
         if is_new_work {
+            self.resources.check_arrival(&database.usage)?;
             admission._request_guard = Some(database.request_count.increment());
             let max_count = self.config.max_requests_per_database;
             if database.request_count.get_value() > max_count {
@@ -120,7 +146,12 @@ impl Engine {
     }
 
     pub(crate) fn export_admission_gauges(&self) {
-        let backlog = self.backlog.get_backlog(&self.runtime);
+        let (saturation, backlog) = (self.get_saturation(), self.resources.get_backlog());
+        for (resource, wait) in
+            [("processor", saturation.processor_wait), ("pages", saturation.page_wait)]
+        {
+            metrics::gauge!("flotilla_admission_wait_seconds", "resource" => resource).set(wait);
+        }
         metrics::gauge!("flotilla_admission_overloaded").set(u8::from(backlog.is_overloaded));
         metrics::gauge!("flotilla_admission_delayed_queues").set(backlog.queue_count as f64);
         metrics::gauge!("flotilla_admission_delayed_requests").set(backlog.request_count as f64);

@@ -1,9 +1,8 @@
 //! Decides when a queue sheds load. It does no I/O and reads no clock.
-//!
-//! A long wait alone is no overload: the queue of a burst shrinks, and that of a fixed number of clients
-//! stays constant. Stock clients do not retry, so both must wait. Only under overload does it keep growing.
 
 use std::time::Duration;
+
+use super::growth::Growth;
 
 /// A queue is *delayed* while its departing requests have waited for longer. While it sheds, it refuses
 /// the requests that have waited, or would wait, for longer.
@@ -11,10 +10,6 @@ pub const TARGET_DELAY: Duration = Duration::from_millis(50);
 /// The growth of a delayed queue ends after this long without a new peak, and its shedding after this long
 /// without a refusal.
 pub const INTERVAL: Duration = Duration::from_millis(750);
-/// A delayed queue that has grown for this long is overloaded.
-const MAX_GROWTH_TIME: Duration = Duration::from_secs(2);
-/// It must also have grown steadily, and not only behind a few slow requests.
-const MIN_PEAK_COUNT: u32 = 8;
 /// Above this many requests in the node's delayed queues, those longer than the mean shed at once. It is more
 /// than the burst after a takeover, and a quarter of the node's connections.
 const MAX_DELAYED_REQUEST_COUNT: usize = 8192;
@@ -27,16 +22,9 @@ pub struct NodeBacklog {
     /// The delayed queues, and their total length.
     pub queue_count: usize,
     pub request_count: usize,
-    /// Whether a queue has refused a request within `INTERVAL`, while the node's threads were saturated.
+    /// Whether a resource of the node is overloaded.
     /// Every delayed queue then sheds, since one that is just over its share would take long to grow.
     pub is_overloaded: bool,
-}
-
-struct Growth {
-    start_time: Duration,
-    peak_time: Duration,
-    peak_length: usize,
-    peak_count: u32,
 }
 
 #[derive(Default)]
@@ -47,6 +35,8 @@ pub struct SheddingPolicy {
     last_departure_time: Duration,
     /// A moving average of the time in which the queue advances by one request.
     turn_time: Duration,
+    /// Growth starts no shedding before this time.
+    pub warm_up_end_time: Duration,
 }
 
 impl SheddingPolicy {
@@ -93,19 +83,8 @@ impl SheddingPolicy {
             self.growth = None;
             return false;
         }
-        let restart =
-            Growth { start_time: now, peak_time: now, peak_length: length, peak_count: 0 };
-        let growth = match self.growth.take() {
-            Some(growth) if length > growth.peak_length + growth.peak_length / 16 => Growth {
-                start_time: growth.start_time,
-                peak_count: growth.peak_count + 1,
-                ..restart
-            },
-            Some(growth) if now < growth.peak_time + INTERVAL => growth,
-            _ => restart,
-        };
-        let has_grown = growth.peak_time >= growth.start_time + MAX_GROWTH_TIME
-            && growth.peak_count >= MIN_PEAK_COUNT;
+        let growth = Growth::record_length(self.growth.take(), length, now);
+        let has_grown = growth.is_sustained() && now >= self.warm_up_end_time;
         let exceeds_share = backlog.request_count > MAX_DELAYED_REQUEST_COUNT
             && backlog.queue_count > 1
             && length * backlog.queue_count >= backlog.request_count;

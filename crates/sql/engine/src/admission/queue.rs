@@ -2,56 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::policy::{INTERVAL, NodeBacklog, SheddingPolicy, TARGET_DELAY};
+use super::policy::{SheddingPolicy, TARGET_DELAY};
+use super::resources::NodeResources;
 use crate::{ErrorCode, SqlError};
-
-/// The node's threads are saturated if work waits this long for one.
-const SATURATED_SCHEDULING_DELAY: Duration = Duration::from_millis(5);
-
-/// The shared form of `NodeBacklog`. A queue updates its part at each departure, so one that is blocked does
-/// not add to it, and cannot cause the refusal of other databases' requests.
-#[derive(Default)]
-pub(crate) struct BacklogCounters {
-    queue_count: AtomicUsize,
-    request_count: AtomicUsize,
-    overload_end_time_ms: AtomicU64,
-}
-
-impl BacklogCounters {
-    pub fn get_backlog(&self, runtime: &Runtime) -> NodeBacklog {
-        let (queue_count, request_count) = (&self.queue_count, &self.request_count);
-        NodeBacklog {
-            queue_count: queue_count.load(Relaxed),
-            request_count: request_count.load(Relaxed),
-            is_overloaded: runtime.get_monotonic_time()
-                < Duration::from_millis(self.overload_end_time_ms.load(Relaxed)),
-        }
-    }
-
-    fn record_refusal(&self, runtime: &Runtime) {
-        if runtime.get_scheduling_delay() > SATURATED_SCHEDULING_DELAY {
-            let end_time = runtime.get_monotonic_time() + INTERVAL;
-            self.overload_end_time_ms.store(end_time.as_millis() as u64, Relaxed);
-        }
-    }
-
-    fn replace_length(&self, length: &mut usize, new_length: usize) {
-        if *length != new_length {
-            let count_change = usize::from(new_length > 0).wrapping_sub(usize::from(*length > 0));
-            self.queue_count.fetch_add(count_change, Relaxed);
-            self.request_count.fetch_add(new_length.wrapping_sub(*length), Relaxed);
-            *length = new_length;
-        }
-    }
-}
 
 struct Waiter {
     /// Dropping it refuses the request.
@@ -66,12 +25,8 @@ struct State {
     waiters: BTreeMap<u64, Waiter>,
     next_waiter_id: u64,
     policy: SheddingPolicy,
-    /// This queue's part of `BacklogCounters::request_count`.
+    /// This queue's part of `NodeBacklog::request_count`.
     counted_length: usize,
-    /// The clock of `waiters` and `policy` stands still while there is a `ClockPause`.
-    pause_count: usize,
-    pause_start_time: Duration,
-    total_pause_time: Duration,
 }
 
 impl State {
@@ -100,15 +55,12 @@ impl State {
 /// The requests of one database that wait for the same resource.
 pub(crate) struct Queue {
     runtime: Runtime,
-    backlog: Arc<BacklogCounters>,
+    resources: Arc<NodeResources>,
     state: Mutex<State>,
 }
 
 /// Passes to the next waiter when it is dropped.
 pub(crate) struct Permit(Option<Arc<Queue>>);
-
-/// Keeps the time until it is dropped out of a queue's delay.
-pub(crate) struct ClockPause(Arc<Queue>);
 
 /// Removes a waiter whose future is dropped.
 struct WaiterGuard<'a>(&'a Queue, u64);
@@ -116,11 +68,11 @@ struct WaiterGuard<'a>(&'a Queue, u64);
 impl Queue {
     pub fn new(
         runtime: &Runtime,
-        backlog: &Arc<BacklogCounters>,
+        resources: &Arc<NodeResources>,
         permit_count: usize,
     ) -> Arc<Self> {
         let state = Mutex::new(State { free_permit_count: permit_count, ..State::default() });
-        Arc::new(Self { runtime: runtime.clone(), backlog: backlog.clone(), state })
+        Arc::new(Self { runtime: runtime.clone(), resources: resources.clone(), state })
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -135,7 +87,7 @@ impl Queue {
                 return Ok(Permit(Some(self.clone())));
             }
             let (sender, receiver) = oneshot::channel();
-            let (id, arrival_time) = (state.next_waiter_id, self.read_clock(&state));
+            let (id, arrival_time) = (state.next_waiter_id, self.runtime.get_monotonic_time());
             if may_be_shed && state.refuses_arrival(arrival_time) {
                 drop(state);
                 return Err(self.refuse_request());
@@ -151,14 +103,14 @@ impl Queue {
     /// Fails if `acquire_permit` would refuse a request at once.
     pub fn check_arrival(&self) -> Result<(), SqlError> {
         let mut state = self.state.lock();
-        let now = self.read_clock(&state);
+        let now = self.runtime.get_monotonic_time();
         let is_refused = state.refuses_arrival(now);
         drop(state);
         if is_refused { Err(self.refuse_request()) } else { Ok(()) }
     }
 
     fn refuse_request(&self) -> SqlError {
-        self.backlog.record_refusal(&self.runtime);
+        self.resources.record_queue_refusal();
         let message = format!(
             "the database gets more requests than it can run, and they wait for over \
              {TARGET_DELAY:?}; retry later"
@@ -166,21 +118,8 @@ impl Queue {
         SqlError::refuse(ErrorCode::Overloaded, message)
     }
 
-    pub fn pause_clock(self: &Arc<Self>) -> ClockPause {
-        let mut state = self.state.lock();
-        if state.pause_count == 0 {
-            state.pause_start_time = self.runtime.get_monotonic_time();
-        }
-        state.pause_count += 1;
-        ClockPause(self.clone())
-    }
-
-    fn read_clock(&self, state: &State) -> Duration {
-        let time = match state.pause_count {
-            0 => self.runtime.get_monotonic_time(),
-            _ => state.pause_start_time,
-        };
-        time.saturating_sub(state.total_pause_time)
+    pub fn set_warm_up_end_time(&self, time: Duration) {
+        self.state.lock().policy.warm_up_end_time = time;
     }
 
     /// Removes the waiter whose turn it is. Without one, the caller's permit becomes free.
@@ -190,21 +129,16 @@ impl Queue {
             state.free_permit_count += 1;
             return None;
         }
-        let now = self.read_clock(state);
+        let now = self.runtime.get_monotonic_time();
         state.shed_waiters(now);
         let (_, waiter) = state.waiters.pop_first()?;
         let (delay, length) = (now.saturating_sub(waiter.arrival_time), state.waiters.len());
-        if state.policy.record_departure(
-            delay,
-            length,
-            self.backlog.get_backlog(&self.runtime),
-            now,
-        ) {
+        if state.policy.record_departure(delay, length, self.resources.get_backlog(), now) {
             metrics::counter!("flotilla_overloads_total").increment(1);
             state.shed_waiters(now);
         }
         let delayed_length = if state.policy.is_delayed() { length } else { 0 };
-        self.backlog.replace_length(&mut state.counted_length, delayed_length);
+        self.resources.replace_length(&mut state.counted_length, delayed_length);
         Some(waiter)
     }
 }
@@ -221,23 +155,13 @@ impl Drop for Permit {
     }
 }
 
-impl Drop for ClockPause {
-    fn drop(&mut self) {
-        let state = &mut *self.0.state.lock();
-        state.pause_count -= 1;
-        if state.pause_count == 0 {
-            state.total_pause_time += self.0.runtime.get_elapsed_time(state.pause_start_time);
-        }
-    }
-}
-
 impl Drop for WaiterGuard<'_> {
     fn drop(&mut self) {
         let Self(queue, id) = *self;
         let state = &mut *queue.state.lock();
         if state.waiters.remove(&id).is_some() {
             let length = state.counted_length.min(state.waiters.len());
-            queue.backlog.replace_length(&mut state.counted_length, length);
+            queue.resources.replace_length(&mut state.counted_length, length);
             if state.waiters.is_empty() {
                 state.policy.end_delay();
             }

@@ -91,7 +91,8 @@ fn grow_queue(client: &mut Client, page_wait_ms: u64, max_length: usize) -> Opti
         writers.extend(
             (0..3).map(|_| client.open_stream().start(build_requests(&["BEGIN IMMEDIATE"]))),
         );
-        let page_wait = client.engine.begin_page_wait(client.volume.get_id());
+        let page_wait =
+            (page_wait_ms > 0).then(|| client.engine.begin_page_wait(client.volume.get_id()));
         client.platform.advance_clock(Duration::from_millis(page_wait_ms));
         drop(page_wait);
         client.platform.advance_clock(Duration::from_millis(50 - page_wait_ms));
@@ -171,10 +172,9 @@ fn queue_that_grows_behind_page_fetches_is_not_refused() {
 
 /// Its last request would wait for 30 s.
 #[test]
-#[should_panic(expected = "known issue: page waits disable shedding")]
 fn queue_that_keeps_growing_behind_page_fetches_is_refused() {
     let refusal = grow_queue(&mut Client::with_table(), 50, 600);
-    assert_eq!(refusal, Some("OVERLOADED"), "known issue: page waits disable shedding");
+    assert_eq!(refusal, Some("OVERLOADED"));
 }
 
 fn start_query(client: &Client) -> BoxFuture<'static, Result<Response, SqlError>> {

@@ -1,0 +1,39 @@
+//! Tells an overload from a burst.
+//!
+//! A long wait alone is no overload: the queue of a burst shrinks, and that of a fixed number of clients
+//! stays constant. Stock clients do not retry, so both must wait. Only under overload does it keep growing.
+
+use std::time::Duration;
+
+use super::policy::INTERVAL;
+
+/// A delayed queue that has grown for this long is overloaded.
+const MAX_GROWTH_TIME: Duration = Duration::from_secs(2);
+/// It must also have grown steadily, and not only behind a few slow requests.
+const MIN_PEAK_COUNT: u32 = 8;
+
+/// The growth of a delayed queue. It starts again after `INTERVAL` without a new peak.
+pub struct Growth {
+    start_time: Duration,
+    peak_time: Duration,
+    peak_length: usize,
+    peak_count: u32,
+}
+
+impl Growth {
+    /// Returns the successor of `previous` for a queue that now has `length`.
+    pub fn record_length(previous: Option<Self>, length: usize, now: Duration) -> Self {
+        let restart = Self { start_time: now, peak_time: now, peak_length: length, peak_count: 0 };
+        match previous {
+            Some(growth) if length > growth.peak_length + growth.peak_length / 16 => {
+                Self { start_time: growth.start_time, peak_count: growth.peak_count + 1, ..restart }
+            }
+            Some(growth) if now < growth.peak_time + INTERVAL => growth,
+            _ => restart,
+        }
+    }
+
+    pub fn is_sustained(&self) -> bool {
+        self.peak_time >= self.start_time + MAX_GROWTH_TIME && self.peak_count >= MIN_PEAK_COUNT
+    }
+}
