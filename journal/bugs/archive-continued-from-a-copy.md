@@ -16,8 +16,18 @@ An owner lists only the chunks after the last base, so it had no record to repea
 An owner that catches up from the history without a repeated record now reads the last archived record and the history's, and compares them. Repeating that record instead would leave a gap wherever it has expired, so an unreadable one is skipped.
 It costs a LIST and a few GETs for each such catch-up. `idle-archive-after-restored-bucket` failed without it.
 
-## Still open
+## A first owner that never reaches the archive
 
-It is not noticed if the first owner never reaches the archive, and the old records end exactly at a later claim's checkpoint, since that owner reads no history. A recovery can then exit with 0 and have a wrong or corrupt database.
-The expected failure is `equal-checkpoint-after-restored-bucket`. By reading, the same holds if the history no longer has the record, or if the old base lies after the claim's checkpoint, which passes for a repair.
-A complete fix needs a random id of each claim, or a running hash of the records, in the manifest.
+Both fixes missed old records that end exactly at a later claim's checkpoint, or that the history no longer has. A recovery then exited with 0 and had a wrong or corrupt database.
+The first owner after the copy could have told, by its claim's numbers, but that knowledge died with it.
+
+| Option | Verdict |
+|---|---|
+| A running hash of the records | It costs each commit, and cannot be compared once the history has expired |
+| A mark "not yet compared" in the manifest | Its removal must precede the first chunk, which then needs the main bucket. And a copy can have the mark |
+| The generation in the archive | It lags by a second, and the copy's nodes pass its number during the outage |
+| **The last 64 claims in the manifest, and its writer in each chunk** | Chosen. Every later owner can repeat the first one's check |
+
+An owner reads the last base and the last chunk. The writer of each must be a listed claim or precede them all, and must not have had a later record or manifest than the next claim began with.
+Incarnations are random, so two histories never share a claim. It costs two GETs for each claim, and about 14 bytes of the manifest. After 64 further claims without the archive, only the earlier checks remain.
+`equal-checkpoint-after-restored-bucket` failed without it.

@@ -9,8 +9,10 @@ Such a change is now refused while a log is unsealed, unless the operator passes
 **A backup that was copied over a bucket with log stores was served,** once the node had new log stores, as its error advised. Only the old log stores held the evidence.
 The marker is now always written, at one more PUT and DELETE a second for the cluster. Test: `overwritten-main-bucket`, whose seeds with log buckets now replace them half of the time.
 
-## Open
+## A damaged generation stopped a start
 
-- A staging copy accepts the original's archive, since it carries the same timeline. The original's recovery then exited with 0, and had the copy's rows. 0.5.0 does so too.
-  No fix was tried: the archive should record its main bucket's name. `copy-with-same-archive` is expected to fail.
-- A damaged `generation` after a full stop makes the true bucket look like a copy. The error does not name the object, and `verify` does not read it. `damaged-generation` is expected to fail.
+After a full stop, a damaged or deleted `generation` counted as number 0, so the log buckets were ahead, and the true bucket looked like a copy. The error did not name the object, and `verify` did not read it.
+The marker is written between the main bucket and the log buckets, so the last one now stands in for the number. `verify` reports the object, and a damaged `backup-policy` or `timeline`.
+Tests: `damaged-generation`, and `copy-with-damaged-generation` for the copy that must still be refused. A backup whose own `generation` is damaged, and which is written over a bucket with later markers, is not noticed.
+
+The same tester found that [a copy accepted the original's archive](copy-writes-to-the-archive.md).

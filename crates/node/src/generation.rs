@@ -60,6 +60,9 @@ pub(crate) struct Generations {
     /// The latest in those log buckets.
     pub recorded: Option<Generation>,
     pub main: StoredGeneration,
+    /// The number of `main`, or that of the last marker if `main` is missing or damaged. A marker precedes the log
+    /// buckets too.
+    main_number: u64,
 }
 
 impl Generations {
@@ -76,13 +79,19 @@ impl Generations {
         let reads = FuturesUnordered::from_iter(buckets.iter().map(read));
         let values: Vec<_> = reads.take(quorum_size).collect().await;
         let recorded = values.into_iter().flatten().max_by_key(|value| value.number);
-        Self { recorded, main: StoredGeneration::read_object(store).await }
+        let main = StoredGeneration::read_object(store).await;
+        let main_number = match &main.value {
+            Some(value) => value.number,
+            None => list_markers(store).await.pop().unwrap_or(0),
+        };
+        Self { recorded, main, main_number }
     }
 
     /// Returns whether another main bucket has written to the log buckets since this one did.
     pub fn is_main_outdated(&self) -> bool {
-        self.recorded.as_ref().is_some_and(|recorded| {
-            recorded.number >= self.main.get_number() && self.main.value.as_ref() != Some(recorded)
+        self.recorded.as_ref().is_some_and(|recorded| match &self.main.value {
+            Some(main) if main.number == recorded.number => main != recorded,
+            _ => recorded.number > self.main_number,
         })
     }
 
@@ -96,10 +105,7 @@ impl Generations {
         buckets: &[Arc<LogBucket>],
         quorum_size: usize,
     ) -> Option<(Generation, bool)> {
-        let previous_number = match self.main.value {
-            Some(previous) => previous.number,
-            None => list_markers(store).await.pop().unwrap_or(0),
-        };
+        let previous_number = self.main_number;
         let value = Generation {
             number: previous_number.max(self.recorded.map_or(0, |value| value.number)) + 1,
             nonce: store.get_runtime().generate_random_u64(),

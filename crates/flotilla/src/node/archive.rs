@@ -15,11 +15,9 @@ pub fn create_backup_options(arguments: &NodeArguments) -> Result<BackupOptions>
     };
     let archive_url = arguments.archive.as_deref().map(str::parse::<StoreUrl>).transpose();
     let archive_url = archive_url.context("cannot use --archive")?;
+    let main_url: StoreUrl = arguments.stores.store.parse()?;
     if let Some(url) = &archive_url {
-        ensure!(
-            *url != arguments.stores.store.parse()?,
-            "--archive must not be --store, whose loss it is to survive"
-        );
+        ensure!(*url != main_url, "--archive must not be --store, whose loss it is to survive");
         connect_archive(url).map_err(anyhow::Error::msg).context("cannot use --archive")?;
     }
     Ok(BackupOptions {
@@ -28,6 +26,8 @@ pub fn create_backup_options(arguments: &NodeArguments) -> Result<BackupOptions>
         allows_shorter_retention: arguments.change_history_retention,
         archive_url,
         allows_other_archive: arguments.change_archive,
+        allows_archive_adoption: arguments.adopt_archive || arguments.adopt_log_stores,
+        main_name: main_url.get_name(),
         connect_archive: Arc::new(connect_archive),
     })
 }

@@ -47,6 +47,10 @@ pub struct NodeArguments {
     #[arg(long, help_heading = "History")]
     pub change_archive: bool,
 
+    /// Take over the archive from the main bucket of which --store is a copy. That one can no longer use it
+    #[arg(long, requires = "archive", help_heading = "History")]
+    pub adopt_archive: bool,
+
     /// How long the earlier states of a database, and deleted databases, can be restored; 0s keeps none. It
     /// becomes the retention of the whole cluster [default: the cluster's, or 24h in a new one]
     #[arg(long, value_name = "DURATION", value_parser = parse_retention, help_heading = "History")]
@@ -64,7 +68,7 @@ pub struct NodeArguments {
     #[arg(long)]
     pub change_log_stores: bool,
 
-    /// Take over the log stores from the main bucket of which --store is a copy. That one can never run again
+    /// Take over the log stores and the archive from the main bucket of which --store is a copy. That one can never run again
     #[arg(long)]
     pub adopt_log_stores: bool,
 

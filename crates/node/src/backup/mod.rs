@@ -11,7 +11,7 @@ use std::time::Duration;
 use flotilla_format::{BackupPolicy, FormatError, StoredFormat};
 use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_shard::archive::Archiver;
+use flotilla_shard::archive::{ArchiveBinding, Archiver};
 use flotilla_store::{PutCondition, PutOutcome, Store, StoreBackends, StoreUrl};
 use parking_lot::Mutex;
 
@@ -31,6 +31,7 @@ pub type ArchiveConnector = Arc<dyn Fn(&StoreUrl) -> Result<StoreBackends, Strin
 pub struct Backup {
     /// The latest that the store has had.
     policy: Mutex<BackupPolicy>,
+    main_name: String,
     connect_archive: ArchiveConnector,
     /// The policy's URL at the start, and that by which this node reaches the same archive.
     own_archive_url: Option<(String, StoreUrl)>,
@@ -149,7 +150,10 @@ impl Node {
                 store,
                 self.config.segment_period,
                 &self.config.peer_address,
-                (own_url != url).then(|| url.clone()),
+                ArchiveBinding {
+                    main_name: self.backup.main_name.clone(),
+                    other_url: (own_url != url).then(|| url.clone()),
+                },
             ))
         };
         let archiver = (self.backup.resolve_url(&url).and_then(start_archiver))

@@ -9,7 +9,7 @@ use flotilla_format::{BackupPolicy, FormatError};
 use flotilla_log::list_incarnations;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_shard::archive::check_timeline;
+use flotilla_shard::archive::{ArchiveBinding, BindingError};
 use flotilla_store::{
     ObjectError, PutCondition, PutOutcome, Store, StoreBackends, StoreUrl, decode_object,
 };
@@ -21,6 +21,7 @@ use crate::StartError;
 
 /// A node starts also while its archive is down, and then repeats the check before its first write to it.
 const ARCHIVE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Until all running nodes keep their logs.
 const HISTORY_START_DELAY: Duration = MAX_POLL_INTERVAL.saturating_mul(3);
 
@@ -33,6 +34,10 @@ pub struct BackupOptions {
     pub allows_shorter_retention: bool,
     pub archive_url: Option<StoreUrl>,
     pub allows_other_archive: bool,
+    /// The archive may belong to another main bucket, whose nodes are stopped.
+    pub allows_archive_adoption: bool,
+    /// The name of the main bucket.
+    pub main_name: String,
     pub connect_archive: ArchiveConnector,
 }
 
@@ -65,6 +70,8 @@ impl BackupOptions {
             allows_shorter_retention: false,
             archive_url: None,
             allows_other_archive: false,
+            allows_archive_adoption: false,
+            main_name: String::new(),
             connect_archive: Arc::new(|_| Err("this process has no client for it".to_owned())),
         }
     }
@@ -104,6 +111,7 @@ impl BackupOptions {
             let (policy, connect_archive) = (policy.into(), self.connect_archive);
             return Ok(Backup {
                 policy,
+                main_name: self.main_name,
                 connect_archive,
                 own_archive_url,
                 clock: clock.into(),
@@ -181,14 +189,24 @@ impl BackupOptions {
             return Ok(None);
         };
         let runtime = store.get_runtime();
-        let check = async {
-            let archive = Store::new(runtime.clone(), &(self.connect_archive)(&own_url)?);
-            let other_url = Some(stored_url.as_str()).filter(|url| *url != own_url.to_string());
-            check_timeline(store, &archive, other_url).await.map_err(|error| error.to_string())
-        };
-        match runtime.run_with_timeout(ARCHIVE_CHECK_TIMEOUT, check).await {
-            Some(Ok(())) => {}
-            Some(Err(cause)) => return Err(StartError(format!("cannot use --archive: {cause}"))),
+        let convert_error = |cause| StartError(format!("cannot use --archive: {cause}"));
+        let backends = (self.connect_archive)(&own_url).map_err(convert_error)?;
+        let archive = Store::new(runtime.clone(), &backends);
+        let other_url = Some(stored_url.clone()).filter(|url| *url != own_url.to_string());
+        let binding = ArchiveBinding { main_name: self.main_name.clone(), other_url };
+        let mut result = runtime
+            .run_with_timeout(ARCHIVE_CHECK_TIMEOUT, binding.check_archive(store, &archive))
+            .await;
+        if self.allows_archive_adoption
+            && matches!(result, Some(Err(BindingError::OtherMainBucket(_))))
+        {
+            let adoption =
+                runtime.run_with_timeout(ADOPTION_TIMEOUT, binding.adopt_archive(store, &archive));
+            let cause = || format!("its adoption has not finished within {ADOPTION_TIMEOUT:?}");
+            result = Some(adoption.await.ok_or_else(|| convert_error(cause()))?);
+        }
+        match result {
+            Some(result) => result.map_err(|error| convert_error(error.to_string()))?,
             None => tracing::warn!(
                 "--archive does not answer, or refuses these credentials; the node starts without it and retries"
             ),

@@ -100,7 +100,10 @@ impl BucketQuorum {
             return Some(format!("they belong to {}", recorded.main_name));
         }
         (generations.is_main_outdated() && !is_mutated(Mutation::IgnoreLaterGeneration))
-            .then(|| format!("a later state of {} has used them", recorded.main_name))
+            .then(|| match generations.main.value {
+                Some(_) => format!("a later state of {} has used them", recorded.main_name),
+                None => "the object `generation` is missing or damaged, and `copy-guards/` is behind them".to_owned(),
+            })
     }
 
     pub async fn inspect_binding(&self) -> Result<Binding, StartError> {

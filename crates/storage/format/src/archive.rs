@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 pub use self::pack_check::find_damaged_ranges;
 use crate::keys::CLUSTER_KEY;
 use crate::{
-    DatabaseName, DeletionEvent, FormatError, LostRecords, Manifest, PackId, Sequence, ShardId,
-    StoredFormat, decode_extensible,
+    DatabaseName, DeletionEvent, FormatError, IncarnationId, LostRecords, Manifest, PackId,
+    Sequence, ShardId, StoredFormat, decode_extensible,
 };
 
 /// All keys of an archive follow it, so that no node takes an archive for a cluster.
@@ -21,6 +21,11 @@ pub const TIMELINE_KEY: &str = "timeline";
 pub const PROGRESS_PREFIX: &str = "progress/";
 /// An archive has two copies of `cluster`, without which nothing can be recovered.
 pub const CLUSTER_KEYS: [&str; 2] = [CLUSTER_KEY, "cluster-2"];
+
+/// The field of an archive's `Timeline` that has the name of its main bucket.
+pub const MAIN_NAME_TAG: u32 = 1;
+/// The field of an `ArchiveChunk` that has a `ClaimId`, and that of an `ArchiveProgress` that has a `ReportOrigin`.
+pub const WRITER_TAG: u32 = 1;
 
 /// An empty object with this key shows that the main bucket reuses the sequence numbers of the shard's archived records.
 pub fn format_divergence_key(shard: ShardId) -> String {
@@ -138,6 +143,13 @@ impl StoredFormat for ArchiveProgress {
         let times: Vec<(ShardId, u64)> = decode_extensible(payload)?;
         Ok(Self(times.into_iter().map(convert_time).collect()))
     }
+}
+
+/// Who has written an `ArchiveProgress`, and when.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportOrigin {
+    pub writer: IncarnationId,
+    pub unix_time_ms: u64,
 }
 
 /// What a recovery has found missing or damaged in one shard. Its target keeps it for a further attempt.

@@ -3,6 +3,7 @@
 pub mod archive;
 mod backup_policy;
 mod catalog;
+mod claims;
 mod compression;
 mod counters;
 mod diff;
@@ -27,6 +28,7 @@ mod validation;
 
 pub use backup_policy::{BackupPolicy, MAX_HISTORY_RETENTION};
 pub use catalog::{Catalog, CatalogBlock, CatalogBlockRef};
+pub use claims::{ClaimHistory, ClaimId};
 pub use counters::{Epoch, Lsn, Sequence, Slot};
 pub use diff::PageDiff;
 pub use envelope::{

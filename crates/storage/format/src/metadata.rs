@@ -13,9 +13,9 @@ use crate::envelope::{
 };
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
-    BatchPart, Catalog, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef,
-    LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, ShardHistory, Slot,
-    StoredFormat, Usage, UsageTotals, decode_extensible, v1, v2,
+    BatchPart, Catalog, ClaimHistory, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId,
+    LayerRef, LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence,
+    ShardHistory, Slot, StoredFormat, Usage, UsageTotals, decode_extensible, v1, v2,
 };
 
 /// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.
@@ -221,6 +221,8 @@ pub struct Manifest {
     /// No later record up to `checkpoint` is a `Change::Replace`. `None` if the writer has not tracked that.
     #[serde(skip)]
     pub last_replacement: Option<Sequence>,
+    #[serde(skip)]
+    pub claims: ClaimHistory,
 }
 
 /// A repair's revocation of the tokens of all databases of a shard, deleted ones included. It stands for the
@@ -238,6 +240,7 @@ const TIME_REVERSALS_TAG: u32 = 3;
 const PACKS_TO_PURGE_TAG: u32 = 5;
 const TOKEN_REVOCATION_TAG: u32 = 6;
 const LAST_REPLACEMENT_TAG: u32 = 9;
+const CLAIMS_TAG: u32 = 11;
 
 impl Manifest {
     /// Returns the last record before those of `owner`.
@@ -289,8 +292,9 @@ impl StoredFormat for Manifest {
             TOKEN_REVOCATION_TAG,
             PACKS_TO_PURGE_TAG,
             LAST_REPLACEMENT_TAG,
+            CLAIMS_TAG,
         ];
-        let (manifest, [history, reversals, revocation, packs, replacement]) =
+        let (manifest, [history, reversals, revocation, packs, replacement, claims]) =
             decode_payload_with_fields(payload, tags)?;
         let time_reversals = decode_optional_field(reversals)?;
         Ok(Self {
@@ -298,6 +302,7 @@ impl StoredFormat for Manifest {
             token_revocation: decode_optional_field(revocation)?,
             packs_to_purge: decode_optional_field(packs)?,
             last_replacement: decode_optional_field(replacement)?,
+            claims: decode_optional_field(claims)?,
             ..manifest
         })
     }
@@ -309,6 +314,7 @@ impl StoredFormat for Manifest {
             encode_optional_field(TOKEN_REVOCATION_TAG, &self.token_revocation),
             encode_optional_field(PACKS_TO_PURGE_TAG, &self.packs_to_purge),
             encode_optional_field(LAST_REPLACEMENT_TAG, &self.last_replacement),
+            encode_optional_field(CLAIMS_TAG, &self.claims),
         ];
         encode_payload_after(&[], self, fields)
     }

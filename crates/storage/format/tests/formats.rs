@@ -626,6 +626,9 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
         5,
         Manifest { last_replacement, ..create_manifest() },
     );
+    let mut claimed_manifest = create_manifest();
+    claimed_manifest.record_claim(INCARNATION);
+    check_golden_file("manifest-with-claim", 5, claimed_manifest);
     check_golden_file("history-step", 4, step);
     let mut history = LogHistory::default();
     history.0.push_reference(50, 0xbeef);

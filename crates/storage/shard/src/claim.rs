@@ -172,10 +172,7 @@ pub async fn claim_shard(
         }
         log.iter().for_each(|log| manifest.inherit_log(log.clone()));
         usage_report.inspect(|report| claim_reported_usage(&mut manifest, id, report));
-        manifest.version += 1;
-        manifest.epoch += 1;
-        manifest.owner = Some(context.incarnation);
-        manifest.writer = manifest.owner;
+        manifest.record_claim(context.incarnation);
         context.start_history(&mut manifest);
         let swap = async {
             let outcome = store.swap_value(&key, Some(&current.version), manifest).await?;

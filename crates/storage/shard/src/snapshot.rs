@@ -251,6 +251,7 @@ impl Shard {
         manifest.writer = manifest.owner;
         manifest.rollback_time_ms = stored.manifest.rollback_time_ms;
         manifest.token_revocation = stored.manifest.token_revocation;
+        manifest.claims.clone_from(&stored.manifest.claims);
         let (store, key) = (&self.context.store, format_manifest_key(self.id));
         if is_mutated(Mutation::IgnoreManifestEpoch) {
             stored.condition = create_condition(store.get(&key, None).await.as_ref());

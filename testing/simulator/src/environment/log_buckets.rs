@@ -97,6 +97,8 @@ impl Store {
             allows_shorter_retention: true,
             archive_url: has_archive.then(|| format_archive_url(ARCHIVE_BUCKET)),
             allows_other_archive: true,
+            allows_archive_adoption: self.allows_adoption(machine),
+            main_name: self.get_main_name(machine).to_owned(),
             connect_archive: Arc::new(move |url| {
                 let bucket = url.bucket.parse().expect("`format_archive_url` has made it");
                 Ok(store.connect_other_bucket(machine, process, bucket))
@@ -110,12 +112,10 @@ impl Store {
         machine: usize,
         process: ProcessId,
     ) -> Option<LogBucketSettings> {
-        let states = self.log_buckets.lock();
-        let (main_name, numbers) = match machine {
-            COPY_MACHINE => {
-                (states.copy_options.main_name, states.copy_options.log_bucket_numbers.clone())
-            }
-            _ => (MAIN_NAME, states.configured_numbers.clone()?),
+        let (main_name, states) = (self.get_main_name(machine), self.log_buckets.lock());
+        let numbers = match machine {
+            COPY_MACHINE => states.copy_options.log_bucket_numbers.clone(),
+            _ => states.configured_numbers.clone()?,
         };
         let create_url = |number: usize| {
             format!("s3://{number}?zone={}", format_zone_name(number)).parse().expect("it is valid")
@@ -126,6 +126,14 @@ impl Store {
             urls: numbers.into_iter().map(create_url).collect(),
             zone: Some(format_zone_name(machine)),
         })
+    }
+
+    fn get_main_name(&self, machine: usize) -> &'static str {
+        if machine == COPY_MACHINE {
+            self.log_buckets.lock().copy_options.main_name
+        } else {
+            MAIN_NAME
+        }
     }
 
     pub fn allows_adoption(&self, machine: usize) -> bool {

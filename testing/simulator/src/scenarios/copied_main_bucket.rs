@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, get_database_name};
+use flotilla_format::archive::TIMELINE_KEY;
 use flotilla_format::keys::{GENERATION_KEY, GENERATION_MARKER_PREFIX};
 use flotilla_node::Operation;
 
+use super::history::archive::require_complete_time;
+use super::history::get_timestamp;
 use super::script::{require_success, run_script, wait_for_condition};
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{
-    ARCHIVE_BUCKET, COPY_MACHINE, CopyOptions, Effect, MAIN_NAME, Method, Phase, ZONE_COUNT,
-    format_bucket_key,
+    ARCHIVE_BUCKET, COPY_BUCKET, COPY_MACHINE, CopyOptions, Effect, Interception, MAIN_NAME,
+    Method, Phase, ZONE_COUNT, format_bucket_key,
 };
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
@@ -219,20 +222,44 @@ pub async fn run_change_without_generation() -> Result<(), Failure> {
     .await
 }
 
-/// A node on a copy has its own log buckets, but names the original's archive.
+fn observe_archive_writes(cluster: &Cluster, is_copy: bool) -> Interception {
+    cluster.observe_store(move |request| {
+        (request.machine == COPY_MACHINE, request.bucket) == (is_copy, Some(ARCHIVE_BUCKET))
+            && matches!(request.method, Method::Put | Method::Delete)
+    })
+}
+
+/// A node on a copy has its own log buckets or none, but names the archive of the running original. It may have the
+/// original's name or a permission to adopt, and may not reach the archive at its start. The archive may name no main
+/// bucket, like that of release 0.5.0.
 pub async fn run_copy_with_same_archive() -> Result<(), Failure> {
-    run_script(ClusterConfig { has_archive: true, ..configure_cluster() }, async |cluster| {
+    let mut config = ClusterConfig { has_archive: true, ..configure_cluster() };
+    config.log_bucket_numbers = config.log_bucket_numbers.filter(|_| random::generate_bool(0.7));
+    run_script(config, async |cluster| {
         write_large_commits(cluster).await?;
-        let log_bucket_numbers = COPY_LOG_BUCKETS.into();
-        let options =
-            CopyOptions { main_name: COPY_NAME, log_bucket_numbers, allows_adoption: false };
-        let copy = cluster.create_copy_node(options).machine;
-        let writes = cluster.observe_store(|request| {
-            (request.machine, request.bucket) == (COPY_MACHINE, Some(ARCHIVE_BUCKET))
-                && request.method == Method::Put
+        if random::generate_bool(0.25) {
+            let timeline = cluster.store.get_object(TIMELINE_KEY).map(|object| object.bytes);
+            cluster
+                .store
+                .replace_object(&format_bucket_key(Some(ARCHIVE_BUCKET), TIMELINE_KEY), timeline);
+        }
+        let has_log_buckets = !cluster.get_log_bucket_numbers().is_empty();
+        let options = CopyOptions {
+            main_name: random::choose_item(&[MAIN_NAME, COPY_NAME]),
+            log_bucket_numbers: if has_log_buckets { COPY_LOG_BUCKETS.into() } else { Vec::new() },
+            allows_adoption: random::generate_bool(0.3),
+        };
+        let (copy, writes) =
+            (cluster.create_copy_node(options).machine, observe_archive_writes(cluster, true));
+        let outage = random::generate_bool(0.3).then(|| {
+            cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
+                (request.machine, request.bucket) == (COPY_MACHINE, Some(ARCHIVE_BUCKET))
+            })
         });
         copy.start();
         sleep(RUN_TIME).await;
+        drop(outage);
+        sleep(2 * RUN_TIME).await;
         copy.kill();
         let count = writes.get_match_count();
         require(count == 0, || format!("a copy has written {count} times to the archive"))
@@ -240,11 +267,56 @@ pub async fn run_copy_with_same_archive() -> Result<(), Failure> {
     .await
 }
 
-/// The generation of a stopped cluster is damaged. Its nodes must start.
+/// A stopped cluster moves to another main bucket with its archive, which the previous one can then no longer use.
+pub async fn run_archive_adoption() -> Result<(), Failure> {
+    let cluster = Cluster::new(ClusterConfig { has_archive: true, ..ClusterConfig::new(2, 2, 4) });
+    cluster.start_machines(2).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    write_large_commits(&cluster).await?;
+    stop_cluster(&cluster).await;
+    let options =
+        CopyOptions { main_name: COPY_NAME, log_bucket_numbers: Vec::new(), allows_adoption: true };
+    let copy = cluster.create_copy_node(options).machine;
+    copy.start();
+    require_all_databases(&cluster, &copy).await?;
+    let time = get_timestamp();
+    sleep(RUN_TIME).await;
+    require_complete_time(&cluster, Some(time)).await?;
+    copy.kill();
+    let writes = observe_archive_writes(&cluster, false);
+    cluster.machines[0].start();
+    sleep(RUN_TIME).await;
+    require(writes.get_match_count() == 0, || "the original has written to the archive".to_owned())
+}
+
+fn damage_generation(cluster: &Cluster, bucket: Option<usize>) {
+    let bytes = random::generate_bool(0.5).then_some(Bytes::from_static(b"damaged"));
+    cluster.store.replace_object(&format_bucket_key(bucket, GENERATION_KEY), bytes);
+}
+
+/// The generation of a stopped cluster is damaged or deleted. Its nodes must start.
 pub async fn run_damaged_generation() -> Result<(), Failure> {
     let cluster = create_stopped_cluster().await?;
-    cluster.store.replace_object(GENERATION_KEY, Some(Bytes::from_static(b"damaged")));
+    damage_generation(&cluster, None);
     cluster.machines[0].start();
     wait_for_condition("the start", || cluster.machines[0].is_ready()).await?;
     cluster.verify().await
+}
+
+/// A copy with the name and the log buckets of the running original has lost its generation.
+pub async fn run_copy_with_damaged_generation() -> Result<(), Failure> {
+    run_script(configure_cluster(), async |cluster| {
+        let log_bucket_numbers = cluster.get_log_bucket_numbers();
+        let copy = cluster.create_copy_node(CopyOptions {
+            main_name: MAIN_NAME,
+            log_bucket_numbers,
+            allows_adoption: false,
+        });
+        damage_generation(cluster, Some(COPY_BUCKET));
+        sleep(random::choose_item(&[Duration::ZERO, Duration::from_secs(5)])).await;
+        copy.machine.start();
+        sleep(RUN_TIME).await;
+        copy.require_no_foreign_write()
+    })
+    .await
 }

@@ -142,7 +142,7 @@ pub enum Scenario {
     ArchiveAfterRestoredBucket,
     /// The same, with an archive that ends with a base.
     IdleArchiveAfterRestoredBucket,
-    /// The same, and the next claim has the checkpoint of that base. It fails.
+    /// The same, and the next claim has the checkpoint of that base.
     EqualCheckpointAfterRestoredBucket,
     /// One log bucket has the only copy of a batch, and is destroyed.
     SingleBatchCopy,
@@ -212,6 +212,10 @@ pub enum Scenario {
     ChangeWithoutGeneration,
     /// A node on a copy of the main bucket names the original's archive.
     CopyWithSameArchive,
+    /// A stopped cluster moves to another main bucket with its archive.
+    ArchiveAdoption,
+    /// A node starts on a copy with the original's name, whose generation is damaged.
+    CopyWithDamagedGeneration,
     /// A stopped cluster with log buckets has a damaged generation.
     DamagedGeneration,
     /// A cluster moves to another main bucket with its log buckets.
@@ -787,6 +791,10 @@ impl Scenario {
                 copied_main_bucket::run_change_without_generation().await
             }
             Self::DamagedGeneration => copied_main_bucket::run_damaged_generation().await,
+            Self::CopyWithDamagedGeneration => {
+                copied_main_bucket::run_copy_with_damaged_generation().await
+            }
+            Self::ArchiveAdoption => copied_main_bucket::run_archive_adoption().await,
             Self::CopyWithSameArchive => copied_main_bucket::run_copy_with_same_archive().await,
             Self::RehearsedUpgrade => copied_main_bucket::run_rehearsed_upgrade().await,
             Self::AdoptionByCopy => copied_main_bucket::run_adoption_by_copy().await,

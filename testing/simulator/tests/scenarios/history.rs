@@ -219,7 +219,6 @@ fn archive_that_ends_with_a_base_is_not_continued_from_a_copy_of_the_main_bucket
 }
 
 #[test]
-#[should_panic(expected = "has another state of shop")]
 fn archive_is_not_continued_from_a_copy_with_an_equal_checkpoint() {
     assert_seeds_pass(Scenario::EqualCheckpointAfterRestoredBucket, 4);
 }

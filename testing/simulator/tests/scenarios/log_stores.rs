@@ -130,16 +130,21 @@ fn change_of_all_log_stores_without_a_generation_loses_no_commit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an archive does not know its main bucket")]
 fn copy_writes_nothing_to_the_archive_of_its_original() {
-    let failure_count =
-        crate::count_failures(Scenario::CopyWithSameArchive, 2, "a copy has written");
-    assert_eq!(failure_count, 0, "known issue: an archive does not know its main bucket");
+    assert_seeds_pass(Scenario::CopyWithSameArchive, 16);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a bucket without its generation counts as a copy")]
+fn copy_adopts_the_archive_of_a_stopped_original() {
+    assert_seeds_pass(Scenario::ArchiveAdoption, 6);
+}
+
+#[test]
 fn stopped_cluster_starts_with_a_damaged_generation() {
-    let failure_count = crate::count_failures(Scenario::DamagedGeneration, 2, "the start did not");
-    assert_eq!(failure_count, 0, "known issue: a bucket without its generation counts as a copy");
+    assert_seeds_pass(Scenario::DamagedGeneration, 6);
+}
+
+#[test]
+fn outdated_copy_with_a_damaged_generation_writes_nothing_to_the_log_buckets() {
+    assert_seeds_pass(Scenario::CopyWithDamagedGeneration, 4);
 }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, ensure};
-use flotilla_format::{DatabaseName, REGION_BYTES, ShardId};
+use flotilla_format::archive::{TIMELINE_KEY, Timeline};
+use flotilla_format::keys::{GENERATION_KEY, GENERATION_MARKER_PREFIX};
+use flotilla_format::{BackupPolicy, DatabaseName, Generation, REGION_BYTES, ShardId};
 use flotilla_log::list_incarnations;
 use flotilla_pages::{PageError, Version};
 use flotilla_shard::inspect::{ShardView, verify_receipt_files};
-use flotilla_store::ObjectError;
+use flotilla_store::{ObjectError, Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
@@ -56,7 +58,7 @@ struct Report {
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 struct Problem {
-    /// `None` for an object of a log.
+    /// `None` for an object of a log or of the cluster.
     shard: Option<ShardId>,
     /// `None` unless a single database is affected.
     database: Option<DatabaseName>,
@@ -122,6 +124,8 @@ pub fn verify_bucket(
             report.problems.extend(shard_report.problems);
         }
         if !bucket.is_archive {
+            let check = verify_cluster_objects(bucket.store.clone());
+            report.problems.extend(verifier.run_check(None, check).await?);
             verifier.progress.set_message("verifying the history:");
             for (shard, message) in list_history_problems(&bucket, history.map(Into::into)).await? {
                 report.problems.push(Problem { shard, database: None, message });
@@ -133,6 +137,22 @@ pub fn verify_bucket(
         ensure!(report.problems.is_empty(), Failure::BucketDamaged(report.problems.len()));
         Ok(())
     })
+}
+
+/// Returns the errors of the small objects that a starting node reads, and that a cluster may lack.
+async fn verify_cluster_objects(store: Store) -> Result<Vec<ObjectError>, ObjectError> {
+    // A marker follows the first generation.
+    let has_marker = !store.list(GENERATION_MARKER_PREFIX).await.is_empty();
+    let errors = [
+        store.read_value::<Generation>(GENERATION_KEY).await.err(),
+        store.read_value::<BackupPolicy>(BackupPolicy::KEY).await.err(),
+        store.read_value::<Timeline>(TIMELINE_KEY).await.err(),
+    ];
+    let is_problem = |error: &ObjectError| match error {
+        ObjectError::Missing(key) => has_marker && key == GENERATION_KEY,
+        ObjectError::Unreadable(..) => true,
+    };
+    Ok(errors.into_iter().flatten().filter(is_problem).collect())
 }
 
 /// Describes the damage of `shards`.

@@ -72,6 +72,7 @@ impl BaseWriter<'_> {
             receipt_files: Vec::new(),
             inherited: Vec::new(),
             history: Default::default(),
+            claims: Default::default(),
             ..Manifest::clone(&stored)
         };
         let is_receipt_pack = |id: PackId| {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::archive::{ArchiveChunk, ChunkEnd, ChunkKey, RecordedLoss};
+use flotilla_format::archive::{ArchiveChunk, ChunkEnd, ChunkKey, RecordedLoss, WRITER_TAG};
 use flotilla_format::{
-    HistoryStep, IncarnationId, LogEntry, LostRecords, Manifest, Record, Sequence, StoredFormat,
+    ClaimId, HistoryStep, IncarnationId, LogEntry, LostRecords, Manifest, Record, Sequence,
+    encode_with_field,
 };
 use flotilla_log::{get_max_record_bytes, read_record_bytes};
 use flotilla_pages::PageError;
@@ -337,8 +338,10 @@ impl ChunkWriter<'_> {
             let key = ChunkKey { previous: self.sequence, last }.format_key(shard);
             let mut chunk = ArchiveChunk { records, losses: self.losses.clone() };
             chunk.losses.retain(|_| !is_mutated(Mutation::ArchiveNoLosses));
+            let writer = ClaimId { epoch: self.shard.epoch, owner: context.incarnation };
+            let bytes = encode_with_field(&chunk, WRITER_TAG, &writer);
             // Chunks take turns with the packs, instead of queueing behind them.
-            store.with_fairness_key(u64::from(shard.0) + 1).put(&key, chunk.encode()).await;
+            store.with_fairness_key(u64::from(shard.0) + 1).put(&key, bytes).await;
             metrics::counter!("flotilla_archive_bytes_total").increment(size as u64);
             self.archive.state.lock().named_packs.extend(packs);
             (self.sequence, self.repeated_record) = (last, None);

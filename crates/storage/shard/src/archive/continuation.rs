@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use flotilla_format::archive::{
-    ArchiveChunk, ChunkKey, RecordedLoss, ShardProgress, format_divergence_key,
+    ArchiveBase, ArchiveChunk, BaseKey, ChunkKey, RecordedLoss, ShardProgress, WRITER_TAG,
+    format_divergence_key,
 };
-use flotilla_format::{Manifest, Record, Sequence};
+use flotilla_format::{ClaimId, Manifest, Record, Sequence, decode_with_field};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use futures::future::join3;
+use futures::future::{join, join3};
 
 use super::packs::list_named_packs;
 use super::{Archiver, ShardArchive, list_bases_and_divergence, list_chunks, list_packs};
@@ -76,7 +77,8 @@ impl Archiver {
             bases.last().is_some_and(|base| base.version >= shard.claimed.version)
                 || (sequences.chain(reported.chunks.map(|end| end.sequence)))
                     .any(|sequence| sequence > shard.claimed.last_sequence);
-        if (is_marked || is_first_check && has_later_state)
+        let has_foreign_object = self.has_foreign_object(shard, bases.last(), chunks.last());
+        if (is_marked || is_first_check && (has_later_state || has_foreign_object.await))
             && !is_mutated(Mutation::ContinueDivergedArchive)
         {
             return Err(Divergence);
@@ -109,6 +111,33 @@ impl Archiver {
             continuation.sequence = sequence - 1;
         }
         Ok(continuation)
+    }
+
+    /// Returns whether the last `base` or `chunk` is of another history. An earlier owner that never reached the
+    /// archive may have passed their numbers.
+    async fn has_foreign_object(
+        &self,
+        shard: &Shard,
+        base: Option<&BaseKey>,
+        chunk: Option<&ChunkKey>,
+    ) -> bool {
+        let read_base = async {
+            let key = base?.format_key(shard.id);
+            let Manifest { epoch, owner, checkpoint, version, .. } =
+                self.store.read_value::<ArchiveBase>(&key).await.ok()?.value.manifest;
+            Some((Some(ClaimId { epoch, owner: owner? }), checkpoint, version))
+        };
+        let read_chunk = async {
+            let object = self.store.get(&chunk?.format_key(shard.id), None).await?;
+            let (_, writer) =
+                decode_with_field::<ArchiveChunk, _>(&object.bytes, WRITER_TAG).ok()?;
+            Some((writer, chunk?.last, 0))
+        };
+        let (objects, manifest) =
+            (<[_; 2]>::from(join(read_base, read_chunk).await), shard.get_manifest());
+        (objects.into_iter().flatten()).any(|(writer, sequence, version)| {
+            manifest.claims.is_foreign(writer, sequence, version)
+        })
     }
 
     /// Reads the last of the contiguous `chunks` after `start`, and those after `complete_sequence`, whose packs an

@@ -2,6 +2,7 @@
 //! for any of it. `journal/archive.md` has the reasons.
 
 mod bases;
+mod binding;
 mod chunks;
 mod continuation;
 mod deletions;
@@ -18,17 +19,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::archive::{
-    BaseKey, CLUSTER_KEYS, ChunkKey, TIMELINE_KEY, Timeline, format_divergence_key,
-};
+use flotilla_format::archive::{BaseKey, CLUSTER_KEYS, ChunkKey, format_divergence_key};
 use flotilla_format::keys::{CLUSTER_KEY, format_pack_prefix, parse_pack_key};
 use flotilla_format::{ClusterRecord, Epoch, PackId, Sequence, ShardId, StoredFormat};
 use flotilla_runtime::Pool;
-use flotilla_store::{ObjectError, PutCondition, Store};
+use flotilla_store::{PutCondition, Store};
 use futures::future::{Either, join3, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+pub use self::binding::{ArchiveBinding, BindingError};
 pub(crate) use self::continuation::ClaimedState;
 pub use self::folding::RecoveredShard;
 use self::packs::ArchivedPacks;
@@ -46,50 +46,11 @@ const BUFFER_BYTES: u32 = 32 << 20;
 /// How often the `cluster` object, which changes with the secrets, is copied.
 const CHUNKS_PER_CLUSTER_COPY: u32 = 15;
 
-#[derive(Debug, thiserror::Error)]
-pub enum TimelineError {
-    #[error(transparent)]
-    Object(#[from] ObjectError),
-    #[error("it is the archive of another cluster; a recovered cluster needs a new one")]
-    OtherCluster,
-    #[error("it is empty, so it is not the cluster's {0}; add --change-archive to replace that")]
-    Empty(String),
-}
-
-/// Makes an empty `archive` that of the cluster in `store`. Call it on `Pool::Background`.
-///
-/// `other_url` is the cluster's URL if `archive` has another one. A bucket of that name at another endpoint may be
-/// another bucket, so an empty one is then refused.
-pub async fn check_timeline(
-    store: &Store,
-    archive: &Store,
-    other_url: Option<&str>,
-) -> Result<(), TimelineError> {
-    if let Some(url) = other_url
-        && archive.get(TIMELINE_KEY, None).await.is_none()
-    {
-        return Err(TimelineError::Empty(url.to_owned()));
-    }
-    let read_or_create =
-        async |store: &Store, timeline: Timeline| match store.read_value(TIMELINE_KEY).await {
-            Err(ObjectError::Missing(_)) => {
-                Ok(store.swap_value(TIMELINE_KEY, None, timeline).await?.into_current().value)
-            }
-            result => result.map(|stored| stored.value),
-        };
-    let runtime = store.get_runtime();
-    let (id, start_time_ms) =
-        (runtime.generate_random_u64(), runtime.get_unix_time().as_millis() as u64);
-    let timeline = read_or_create(store, Timeline { id, start_time_ms }).await?;
-    (read_or_create(archive, timeline).await? == timeline)
-        .then_some(())
-        .ok_or(TimelineError::OtherCluster)
-}
-
 /// Archives the shards of one incarnation.
 pub struct Archiver {
     context: Arc<ShardContext>,
     store: Store,
+    binding: ArchiveBinding,
     shards: Arc<OwnedShards>,
     period: Duration,
     archives: Mutex<BTreeMap<(ShardId, Epoch), Arc<ShardArchive>>>,
@@ -117,19 +78,19 @@ struct ShardArchive {
 
 impl Archiver {
     /// `store` is the archive, whose runtime gets all tasks. `node_name` is the same for all incarnations of a node.
-    /// `other_url` is that of `check_timeline`.
     pub fn start(
         context: Arc<ShardContext>,
         shards: Arc<OwnedShards>,
         store: Store,
         segment_period: Duration,
         node_name: &str,
-        other_url: Option<String>,
+        binding: ArchiveBinding,
     ) -> Arc<Self> {
         context.log.set_has_archive(true);
         let archiver = Arc::new(Self {
             context,
             store,
+            binding,
             shards,
             period: segment_period * PERIODS_PER_CHUNK,
             archives: Mutex::default(),
@@ -141,7 +102,7 @@ impl Archiver {
             chunk_buffer: Semaphore::new(BUFFER_BYTES as usize),
             pack_buffer: Semaphore::new(BUFFER_BYTES as usize),
         });
-        let task = archiver.clone().run_archive(node_name.to_owned(), other_url);
+        let task = archiver.clone().run_archive(node_name.to_owned());
         archiver.store.get_runtime().spawn(Pool::Background, task);
         archiver
     }
@@ -159,15 +120,27 @@ impl Archiver {
         shards.iter().map(get_shard_lag).max().unwrap_or_default()
     }
 
-    async fn wait_for_timeline(&self, other_url: Option<&str>) {
-        while let Err(error) = check_timeline(&self.context.store, &self.store, other_url).await {
+    async fn wait_for_binding(&self, binding: &ArchiveBinding) {
+        while let Err(error) = binding.bind_archive(&self.context.store, &self.store).await {
+            // A later attempt would succeed whenever the other bucket's nodes are stopped.
+            if matches!(error, BindingError::InUse) {
+                return self.stop_archiving(error).await;
+            }
             tracing::error!(%error, "cannot use the archive");
             self.context.runtime.sleep(self.context.config.snapshot_period).await;
         }
     }
 
-    async fn run_archive(self: Arc<Self>, node_name: String, other_url: Option<String>) {
-        self.wait_for_timeline(other_url.as_deref()).await;
+    /// Ends all tasks of this archiver, and so never returns.
+    async fn stop_archiving(&self, error: BindingError) {
+        tracing::error!(%error, "cannot use the archive");
+        self.context.log.set_has_archive(false);
+        self.store.get_runtime().cancel();
+        std::future::pending().await
+    }
+
+    async fn run_archive(self: Arc<Self>, node_name: String) {
+        self.wait_for_binding(&self.binding).await;
         let copy_periodically = async {
             loop {
                 self.copy_cluster_object().await;

@@ -7,18 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::archive::{
-    ArchiveProgress, ChunkEnd, PROGRESS_PREFIX, ShardProgress, TIMELINE_KEY,
+    ArchiveProgress, ChunkEnd, PROGRESS_PREFIX, ReportOrigin, ShardProgress, TIMELINE_KEY,
+    WRITER_TAG,
 };
-use flotilla_format::{PackId, ShardId, StoredFormat};
+use flotilla_format::{PackId, ShardId, StoredFormat, encode_with_field};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store};
 use futures::future::{join_all, select};
 use futures::{StreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Archiver, ShardArchive};
+use super::{ArchiveBinding, Archiver, ShardArchive};
 
 const MAX_CONCURRENT_REPORTS: usize = 32;
+pub(super) const SECOND_REPORT_SUFFIX: &str = "-2";
 
 /// In a refill, each shard writes the chunks and packs that the archive lacks, and a base.
 #[derive(Default)]
@@ -102,6 +104,11 @@ pub(super) async fn read_reports(archive: &Store) -> (ArchiveProgress, Vec<Objec
     (progress, errors)
 }
 
+/// Returns both keys of the node that has `key`.
+pub(super) fn list_report_keys(key: &str) -> [String; 2] {
+    [format!("{key}{SECOND_REPORT_SUFFIX}"), key.to_owned()]
+}
+
 /// The reports of one node.
 struct Reporter {
     /// It keeps the shards that the node has had, whose next owners may not have reported yet.
@@ -136,7 +143,7 @@ impl Archiver {
 
     pub(super) async fn write_progress(&self, node_name: &str) {
         let key = format!("{PROGRESS_PREFIX}{:016x}", xxh3_64(node_name.as_bytes()));
-        let objects = [format!("{key}-2"), key].map(|key| (key, PutCondition::Absent));
+        let objects = list_report_keys(&key).map(|key| (key, PutCondition::Absent));
         let mut reporter = Reporter { progress: ArchiveProgress::default(), objects };
         let reads = join_all(reporter.objects.iter().map(|(key, _)| self.store.get(key, None)));
         for (index, object) in reads.await.into_iter().enumerate() {
@@ -153,7 +160,8 @@ impl Archiver {
                 refills.count += 1;
                 refills.loss_time_ms = self.context.get_unix_time_ms();
             }
-            self.wait_for_timeline(None).await;
+            self.wait_for_binding(&ArchiveBinding { other_url: None, ..self.binding.clone() })
+                .await;
             select(pin!(self.repeat_refills()), pin!(self.report_until_emptied(&mut reporter)))
                 .await;
         }
@@ -186,7 +194,11 @@ impl Archiver {
             }
             objects.reverse();
             let (key, condition) = &mut objects[0];
-            match self.store.put_if(key, progress.encode(), condition.clone()).await {
+            let (writer, unix_time_ms) =
+                (self.context.incarnation, self.context.get_unix_time_ms());
+            let bytes =
+                encode_with_field(progress, WRITER_TAG, &ReportOrigin { writer, unix_time_ms });
+            match self.store.put_if(key, bytes, condition.clone()).await {
                 PutOutcome::Stored(version) => *condition = PutCondition::Matches(version),
                 PutOutcome::Superseded(None) => {
                     *condition = PutCondition::Absent;
@@ -198,8 +210,9 @@ impl Archiver {
                 }
             }
             self.context.runtime.sleep(self.period / 2).await;
-            if self.store.get(TIMELINE_KEY, None).await.is_none() {
-                return;
+            let Some(timeline) = self.store.get(TIMELINE_KEY, None).await else { return };
+            if let Err(error) = self.binding.check_timeline_object(timeline) {
+                self.stop_archiving(error).await;
             }
         }
     }

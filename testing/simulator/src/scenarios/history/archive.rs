@@ -59,7 +59,7 @@ pub(super) async fn read_complete_time(cluster: &Rc<Cluster>) -> Option<Timestam
 }
 
 /// Requires that the complete time is not before `earlier_time`, which it has been.
-pub(super) async fn require_complete_time(
+pub async fn require_complete_time(
     cluster: &Rc<Cluster>,
     earlier_time: Option<Timestamp>,
 ) -> Result<(), String> {

@@ -46,7 +46,7 @@ const MAX_TAKEOVER_READS: usize = 2 * (10 + 16);
 const MAX_METADATA_BYTES: u64 = 2000;
 const MINUTE: Duration = Duration::from_secs(60);
 
-fn get_timestamp() -> Timestamp {
+pub(super) fn get_timestamp() -> Timestamp {
     Timestamp(get_true_unix_time().as_millis() as u64)
 }
 
