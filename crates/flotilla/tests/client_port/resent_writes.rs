@@ -1,6 +1,7 @@
 //! Replays of HTTP stacks that resend a POST without telling their application.
 
-use flotilla_testkit::{Client, Response, build_pipeline};
+use flotilla_testkit::{CacheState, Client, Response, build_pipeline};
+use futures::future::join_all;
 use serde_json::json;
 
 use crate::{
@@ -115,16 +116,47 @@ async fn query_with_a_probe_inside_a_transaction_is_not_redirected() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a delayed attempt commits after its repetition's refusal")]
 async fn refusal_of_a_resent_write_is_final() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let query = fetch_redirect(&client, &[DENO_AGENT]).await;
-    configure_database(&client, json!({"block_writes": true})).await;
-    let refusal = post_sql(&client, &query, &[DENO_AGENT], INSERT).await.parse_json().unwrap();
-    configure_database(&client, json!({"block_writes": false})).await;
-    post_sql(&client, &query, &[DENO_AGENT], INSERT).await;
-    assert!(
-        refusal["code"] == "OUTCOME_UNKNOWN" || count_items(&client).await == 0,
-        "known issue: a delayed attempt commits after its repetition's refusal"
-    );
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut refused_queries = Vec::new();
+    for setting in ["block_writes", "block_reads"] {
+        let query = fetch_redirect(&client, &[DENO_AGENT]).await;
+        configure_database(&client, json!({setting: true})).await;
+        check_error(&post_sql(&client, &query, &[DENO_AGENT], INSERT).await, 403, "BLOCKED");
+        configure_database(&client, json!({setting: false})).await;
+        refused_queries.push(query);
+    }
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    let queries = join_all([(); 16].map(|()| fetch_redirect(&client, &[DENO_AGENT]))).await;
+    let responses =
+        join_all(queries.iter().map(|query| post_sql(&client, query, &[DENO_AGENT], INSERT))).await;
+    configure_database(&client, json!({"max_requests_per_second": 0})).await;
+    let mut commit_count = 0;
+    for (query, response) in queries.into_iter().zip(responses) {
+        if response.status == 200 {
+            commit_count += 1;
+        } else {
+            check_error(&response, 429, "RATE_LIMITED");
+            refused_queries.push(query);
+        }
+    }
+    assert!(commit_count < 16);
+
+    // The delayed attempts reach the same owner, and then the next one.
+    let node = cluster.get_node(0);
+    for is_restarted in [false, true] {
+        if is_restarted {
+            node.kill();
+            node.start(CacheState::Deleted).await.unwrap();
+            node.wait_until_healthy().await.unwrap();
+        }
+        for query in &refused_queries {
+            check_error(
+                &post_sql(&client, query, &[DENO_AGENT], INSERT).await,
+                504,
+                "OUTCOME_UNKNOWN",
+            );
+        }
+        assert_eq!(count_items(&client).await, commit_count);
+    }
 }

@@ -65,7 +65,7 @@ impl Execution {
             ..=MAX_INLINE_HASH_BYTES => compute_hash(),
             _ => executor.runtime.run_blocking(compute_hash).await,
         };
-        self.body_hash = request_hash;
+        (self.body_hash, self.keyed_database_id) = (request_hash, Some(database_id));
         let check =
             self.check_key(executor, ReceiptKey::Client { database_id, key }, request_hash).await?;
         match &check {
@@ -113,7 +113,7 @@ impl Execution {
         }
     }
 
-    async fn check_key<'a>(
+    pub(super) async fn check_key<'a>(
         &mut self,
         executor: &'a Executor,
         key: ReceiptKey,
@@ -156,10 +156,10 @@ impl Execution {
         metrics::counter!("flotilla_repeated_requests_total").increment(1);
         self.wait_until_shard_is_visible().await?;
         match self.request.operation {
-            Operation::Sql(_) if receipt.response.is_empty() => {
-                Err(report_unknown_outcome("the response of an earlier attempt is discarded")
-                    .into())
-            }
+            Operation::Sql(_) if receipt.response.is_empty() => Err(report_unknown_outcome(
+                "an earlier attempt was refused, or its response is discarded",
+            )
+            .into()),
             Operation::Sql(_) => Ok(Reply::Body(receipt.response)),
             Operation::Delete => Ok(Reply::Done),
             // Its client undoes it by this time, which later commits must not move.

@@ -19,7 +19,7 @@ const RECENT_CONFIRMATION_AGE: Duration = Duration::from_millis(200);
 
 /// Returns whether `code` follows from the request itself or from this node's load, or reports no outcome.
 /// Such an error must not wait for the store, whose outage may be its cause.
-fn is_independent_of_ownership(code: ErrorCode) -> bool {
+pub(super) fn is_independent_of_ownership(code: ErrorCode) -> bool {
     use ErrorCode::*;
     matches!(
         code,

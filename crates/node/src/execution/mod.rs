@@ -15,6 +15,7 @@ mod phases;
 mod pulls;
 mod push_progress;
 mod rate_limiter;
+mod redirected_writes;
 mod restrictions;
 mod sql;
 mod transfers;
@@ -26,7 +27,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use flotilla_engine::Engine;
-use flotilla_format::{IncarnationId, Receipt, ReceiptKey};
+use flotilla_format::{DatabaseId, IncarnationId, Receipt, ReceiptKey};
 use flotilla_log::ConfirmationTicket;
 use flotilla_pages::PageError;
 use flotilla_runtime::{CancellationToken, Pool, Runtime, prefetch_on_poll};
@@ -109,6 +110,8 @@ struct Execution {
     receipt: Option<Receipt>,
     /// The hash of a body with a client's key.
     body_hash: u64,
+    /// The database in which that key was searched.
+    keyed_database_id: Option<DatabaseId>,
     /// Cancelled once nobody waits for the reply.
     abandonment: CancellationToken,
     /// Set if the request counts in its database's usage.
@@ -182,6 +185,7 @@ impl Executor {
             ticket: self.context.log.begin_read(),
             receipt: None,
             body_hash: 0,
+            keyed_database_id: None,
             abandonment: abandonment.clone(),
             meter: None,
             page_waits: Arc::default(),
@@ -260,7 +264,10 @@ impl Execution {
             return Err(NodeError::new(ErrorCode::Forbidden, message).into());
         }
         match self.request.operation {
-            Operation::Sql(_) => self.execute_sql(&executor, origin).await,
+            Operation::Sql(_) => match self.find_redirect_key() {
+                Some(key) => Box::pin(self.execute_redirected_write(&executor, origin, key)).await,
+                None => self.execute_sql(&executor, origin).await,
+            },
             // Boxed, so that these operations do not enlarge the future of each SQL request.
             _ => Box::pin(self.execute_control_operation()).await,
         }

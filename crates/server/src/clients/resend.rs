@@ -35,13 +35,15 @@ pub fn redirect_to_new_key(runtime: &Runtime, query: Option<&str>) -> Response {
     (StatusCode::TEMPORARY_REDIRECT, [(header::LOCATION, location)]).into_response()
 }
 
-/// Converts the `error` of a redirected request, if it can precede the search for an earlier attempt's response. The
-/// token was valid at the redirect, so a lasting refusal of it keeps its code from the next request on.
+/// Converts the `error` of a redirected request, if it can precede the search for an earlier attempt's response, or
+/// if the owner does not log it to keep a delayed attempt from running. The token was valid at the redirect, so a lasting
+/// refusal of it keeps its code from the next request on.
 pub fn allow_for_earlier_attempt(error: ApiError) -> ApiError {
     use ErrorCode::*;
     match error.0.code {
         code @ (AuthExpired | AuthInvalid | Unauthorized | NotReady | RequestTimeout
-        | TooManyRequests | Unavailable) => {
+        | TooManyRequests | Unavailable | IdempotencyLimit | OutOfMemory | Overloaded
+        | QueueTimeout) => {
             let message = format!(
                 "the request failed with {}, but its client may have sent it before; it may or may not have taken effect",
                 code.get_name()

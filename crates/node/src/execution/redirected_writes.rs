@@ -1,0 +1,68 @@
+//! Makes the refusal of a redirected write final. Its client may have sent it before without knowing, and that attempt
+//! may arrive after the cause of the refusal has ended.
+
+use flotilla_format::ReceiptKey;
+
+use super::duplicates::Check;
+use super::gate::is_independent_of_ownership;
+use super::{Execution, Executor, Origin};
+use crate::errors::Failure;
+use crate::{Credential, ErrorCode, REDIRECT_KEY_PREFIX, Reply};
+
+impl Execution {
+    /// Returns the key of a redirected request whose credential allows a commit.
+    pub(super) fn find_redirect_key(&self) -> Option<String> {
+        let key = self
+            .request
+            .idempotency_key
+            .as_ref()
+            .filter(|key| key.starts_with(REDIRECT_KEY_PREFIX));
+        key.filter(|_| {
+            !matches!(self.request.credential, Credential::Token { is_read_only: true, .. })
+        })
+        .cloned()
+    }
+
+    /// Logs a refusal as a receipt without a response, so that no owner runs another attempt. The entry node reports
+    /// the refusals for load, which must not wait for the log, as unknown outcomes instead.
+    pub(super) async fn execute_redirected_write(
+        &mut self,
+        executor: &Executor,
+        origin: Option<Origin>,
+        key: String,
+    ) -> Result<Reply, Failure> {
+        let error = match self.execute_sql(executor, origin).await {
+            Err(Failure::Refused(error))
+                if !is_independent_of_ownership(error.code)
+                    && !matches!(
+                        error.code,
+                        ErrorCode::IdempotencyKeyReused | ErrorCode::IdempotencyLimit
+                    ) =>
+            {
+                error
+            }
+            result => return result,
+        };
+        // Otherwise the database or the token was refused before the search for a receipt.
+        let Some(database_id) = self.keyed_database_id else { return Err(error.into()) };
+        let logging = async {
+            match self
+                .check_key(executor, ReceiptKey::Client { database_id, key }, self.body_hash)
+                .await?
+            {
+                Check::First(_lock) => {
+                    let receipt = self.receipt.take().expect("`check_key` has created it");
+                    self.log_response(database_id, receipt, &Default::default())
+                        .await
+                        .map(|()| true)
+                }
+                Check::Repeated(_) => Ok(false),
+            }
+        };
+        match logging.await {
+            Ok(true) => Err(error.into()),
+            Ok(false) => Err(Failure::from(error).into_unknown_outcome()),
+            Err(failure) => Err(failure.into_unknown_outcome()),
+        }
+    }
+}
