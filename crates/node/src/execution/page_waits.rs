@@ -1,9 +1,13 @@
-//! Measures the time for which a request waits for the store's pages.
+//! A request's waits for the store's pages: whether they are deferred, and how long they take.
 
+use std::iter::repeat_n;
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
 use flotilla_btree::BtreePage;
+use flotilla_engine::PageFetch;
+use flotilla_pages::ReadHistory;
 use flotilla_runtime::Runtime;
 use futures::future::poll_immediate;
 use parking_lot::Mutex;
@@ -15,7 +19,19 @@ const MAX_CAUSE_COUNT: usize = 32;
 
 /// Shared with the request's snapshots, so the later requests of a transaction count as the one that took its snapshot.
 #[derive(Default)]
-pub(super) struct PageWaits(Mutex<WaitTimes>);
+pub(super) struct PageWaits {
+    /// Of all runs of the request, so that a scan reads ahead although each miss restarts it.
+    pub history: ReadHistory,
+    deferral: Mutex<Deferral>,
+    times: Mutex<WaitTimes>,
+}
+
+/// See `Volume::begin_deferral`.
+#[derive(Default)]
+struct Deferral {
+    deadline: Duration,
+    fetch: Option<PageFetch>,
+}
 
 #[derive(Clone, Default)]
 pub(super) struct WaitTimes {
@@ -28,21 +44,48 @@ pub(super) struct WaitTimes {
 }
 
 impl PageWaits {
+    pub fn begin_deferral(&self, deadline: Duration) {
+        self.deferral.lock().deadline = deadline;
+    }
+
+    pub fn end_deferral(&self) -> Option<PageFetch> {
+        std::mem::take(&mut *self.deferral.lock()).fetch
+    }
+
+    /// Returns whether a read that has missed must fail. Once one has, the run is discarded, and must not block.
+    pub fn defer_fetch(&self, now: Duration, create_fetch: impl FnOnce() -> PageFetch) -> bool {
+        let deferral = &mut *self.deferral.lock();
+        if now < deferral.deadline {
+            deferral.fetch.get_or_insert_with(create_fetch);
+        }
+        deferral.fetch.is_some()
+    }
+
     pub fn get_times(&self) -> WaitTimes {
-        self.0.lock().clone()
+        self.times.lock().clone()
     }
 
     pub fn record_readiness(&self, now: Duration) {
-        self.0.lock().ready_time = now;
+        self.times.lock().ready_time = now;
     }
 
     pub fn record_write_lock(&self, now: Duration) {
-        let times = &mut *self.0.lock();
+        let times = &mut *self.times.lock();
         times.lock_time += now.saturating_sub(times.ready_time);
     }
 
-    pub fn record_wait(&self, time: Duration, causes: impl IntoIterator<Item = &'static str>) {
-        let times = &mut *self.0.lock();
+    pub fn record_page_wait(&self, wait: Range<Duration>, page_number: u32, page: &[u8]) {
+        self.record_readiness(wait.end);
+        let (index_count, page_count) = self.history.take_round_trip_counts();
+        if index_count + page_count > 0 {
+            let page_causes = repeat_n(get_page_kind(page_number, page), page_count);
+            let causes = repeat_n("layer_index", index_count).chain(page_causes);
+            self.record_wait(wait.end.saturating_sub(wait.start), causes);
+        }
+    }
+
+    fn record_wait(&self, time: Duration, causes: impl IntoIterator<Item = &'static str>) {
+        let times = &mut *self.times.lock();
         if times.causes.is_empty() {
             metrics::counter!("flotilla_page_wait_requests_total").increment(1);
         }
@@ -72,7 +115,7 @@ impl PageWaits {
     }
 }
 
-pub(super) fn get_page_kind(page_number: u32, page: &[u8]) -> &'static str {
+fn get_page_kind(page_number: u32, page: &[u8]) -> &'static str {
     match BtreePage::parse(page_number, page) {
         _ if page_number == 1 => "first_page",
         Some(page) if !page.is_leaf() => "interior",

@@ -65,7 +65,7 @@ impl Execution {
         };
         match self.executor.runtime.run_blocking(copy).await {
             Ok(pages) => Ok(pages),
-            Err(VolumeError::Closed) => Err(Failure::Moved),
+            Err(VolumeError::Closed | VolumeError::Deferred) => Err(Failure::Moved),
             Err(VolumeError::Overloaded(message)) => {
                 Err(NodeError::new(ErrorCode::Overloaded, message).into())
             }

@@ -271,6 +271,7 @@ impl Execution {
             SqlError::Volume(VolumeError::Overloaded(message)) => {
                 NodeError::new(ErrorCode::Overloaded, message).into()
             }
+            SqlError::Volume(VolumeError::Deferred) => Failure::Moved,
             SqlError::Volume(VolumeError::Failed(cause)) => self.report_page_failure(cause).await,
         }
     }

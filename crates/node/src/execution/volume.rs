@@ -1,17 +1,18 @@
 //! Presents a database of a shard to the SQL engine.
 
-use std::iter::repeat_n;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId, Work};
+use flotilla_engine::{Engine, Page, PageFetch, Snapshot, Volume, VolumeError, VolumeId, Work};
 use flotilla_format::{DatabaseId, DatabaseName, ReceiptKey, Restrictions};
 use flotilla_log::ConfirmationTicket;
-use flotilla_pages::{PageError, ReadHistory, Version};
+use flotilla_pages::{PageError, Version};
+use flotilla_runtime::Pool;
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
+use futures::FutureExt;
 
-use super::page_waits::{PageWaits, get_page_kind};
+use super::page_waits::PageWaits;
 use super::restrictions::RateCharge;
 use super::usage::UsageMeter;
 use super::{Execution, Executor};
@@ -40,6 +41,7 @@ pub(super) struct ShardVolume {
     page_waits: Arc<PageWaits>,
 }
 
+#[derive(Clone)]
 struct ShardSnapshot {
     context: Arc<ShardContext>,
     /// Weak, because the engine holds the snapshots of open transactions.
@@ -47,7 +49,6 @@ struct ShardSnapshot {
     shard: Arc<Shard>,
     /// `None` if the volume is closed, which the first read reports.
     pin: Option<Arc<VersionPin>>,
-    history: ReadHistory,
     page_waits: Arc<PageWaits>,
 }
 
@@ -81,8 +82,8 @@ impl ShardVolume {
         let (context, engine, shard) =
             (self.context.clone(), self.engine.clone(), self.shard.clone());
         let pin = shard.pin_version(&self.name, self.database_id, choice).ok();
-        let (history, page_waits) = (ReadHistory::default(), self.page_waits.clone());
-        Arc::new(ShardSnapshot { context, engine, shard, pin, history, page_waits })
+        let page_waits = self.page_waits.clone();
+        Arc::new(ShardSnapshot { context, engine, shard, pin, page_waits })
     }
 }
 
@@ -124,6 +125,14 @@ impl Volume for ShardVolume {
 
     fn get_durable_snapshot(&self) -> Arc<dyn Snapshot> {
         self.create_snapshot(VersionChoice::Durable)
+    }
+
+    fn begin_deferral(&self, deadline: Duration) {
+        self.page_waits.begin_deferral(deadline);
+    }
+
+    fn end_deferral(&self) -> Option<PageFetch> {
+        self.page_waits.end_deferral()
     }
 
     fn check_for_repetition(&self) -> bool {
@@ -185,34 +194,54 @@ impl Snapshot for ShardSnapshot {
             Some(page) => page,
             None => self.fetch_page(version, page_number)?,
         };
-        page_store.record_read(version, page_number, &page, &self.history);
+        page_store.record_read(version, page_number, &page, &self.page_waits.history);
         Ok(page)
     }
 }
 
 impl ShardSnapshot {
     fn fetch_page(&self, version: &Version, page_number: u32) -> Result<Page, VolumeError> {
-        let page_store = &self.context.page_store;
+        let runtime = &self.context.runtime;
+        let create_fetch = || {
+            let (snapshot, version) = (self.clone_without_pin(), version.clone_without_changes());
+            let runtime = runtime.clone();
+            // It outlasts a caller that leaves, so that a repetition finds the page.
+            let read =
+                async move { snapshot.read_from_store(&version, page_number).await.map(drop) };
+            async move { runtime.run_on(Pool::Background, read).await }.boxed()
+        };
+        if self.page_waits.defer_fetch(runtime.get_monotonic_time(), create_fetch) {
+            return Err(VolumeError::Deferred);
+        }
         let volume_id = create_volume_id(&self.shard, version.database_id);
         let _page_wait = self.engine.upgrade().and_then(|engine| engine.begin_page_wait(volume_id));
-        let (runtime, history) = (&self.context.runtime, &self.history);
+        runtime.block_on(self.read_from_store(version, page_number)).ok_or(VolumeError::Closed)?
+    }
+
+    fn clone_without_pin(&self) -> Self {
+        Self { pin: None, ..self.clone() }
+    }
+
+    async fn read_from_store(
+        &self,
+        version: &Version,
+        page_number: u32,
+    ) -> Result<Page, VolumeError> {
+        let (ShardContext { runtime, page_store, .. }, waits) = (&*self.context, &self.page_waits);
         let start_time = runtime.get_monotonic_time();
-        match runtime.block_on(page_store.read_page(version, page_number, history)) {
-            Some(Ok(page)) => {
-                let (index_count, page_count) = history.take_round_trip_counts();
-                let causes = repeat_n("layer_index", index_count)
-                    .chain(repeat_n(get_page_kind(page_number, &page), page_count));
-                if index_count + page_count > 0 {
-                    self.page_waits.record_wait(runtime.get_elapsed_time(start_time), causes);
-                }
+        match page_store.read_page(version, page_number, &waits.history).await {
+            Ok(page) => {
+                waits.record_page_wait(
+                    start_time..runtime.get_monotonic_time(),
+                    page_number,
+                    &page,
+                );
                 Ok(page)
             }
             // The request is repeated until its own timeout, like one that waits for an owner.
-            Some(Err(PageError::Timeout(_))) => Err(VolumeError::Closed),
-            Some(Err(error)) if self.shard.is_serving() => {
-                Err(VolumeError::Failed(error.to_string()))
-            }
-            _ => Err(VolumeError::Closed),
+            Err(PageError::Timeout(_)) => Err(VolumeError::Closed),
+            Err(error) if self.shard.is_serving() => Err(VolumeError::Failed(error.to_string())),
+            Err(_) => Err(VolumeError::Closed),
         }
     }
 }

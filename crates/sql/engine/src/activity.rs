@@ -26,8 +26,6 @@ const SCAN_PERIOD: Duration = Duration::from_millis(100);
 const SCAN_COUNT: usize = 10;
 /// Takes the place of a statement's text, which never has a comment.
 const BLOCKING_TRANSACTION_TEXT: &str = "-- an idle transaction blocks writers";
-/// Stands for the statement of an evicted request.
-const WAITING_REQUEST_TEXT: &str = "(a slow request waits for a thread)";
 pub const MAX_REPORTED_DATABASE_COUNT: usize = 20;
 
 /// The fields are those of the admin API.
@@ -143,14 +141,15 @@ impl Activity {
 }
 
 impl Database {
-    /// Counts `wait` as a running statement of the database `name`. Returns `None` if an operator cancels it.
+    /// Counts `wait` as the running statement `text` of the database `name`. Returns `None` if an operator cancels it.
     pub async fn wait_as_statement<T>(
         &self,
         name: &str,
+        text: &str,
         wait: impl Future<Output = T>,
     ) -> Option<T> {
         let (cancellation, start_time) = (Arc::default(), self.runtime.get_monotonic_time());
-        self.activity.begin_statement(name, WAITING_REQUEST_TEXT, &cancellation, start_time);
+        self.activity.begin_statement(name, text, &cancellation, start_time);
         // The thread runs other tasks during the wait.
         set_current_work(None);
         let wait_until_cancelled = async {

@@ -14,9 +14,9 @@ use tokio::sync::{Notify, Semaphore};
 use crate::activity::Activity;
 use crate::admission::{DatabaseUsage, NodeResources, Permit, Queue};
 use crate::connection_pool::PoolKey;
-use crate::execution::MAX_DRY_RUNS_PER_DATABASE;
 use crate::retained_connections::DatabaseCache;
 use crate::stream_table::StreamTable;
+use crate::suspension::MAX_SUSPENDED_REQUESTS;
 use crate::{EngineConfig, ErrorCode, SqlError, Volume, VolumeError};
 
 /// The number of live `CounterGuard`s.
@@ -88,11 +88,9 @@ pub(crate) struct Database {
     /// For open transactions, which must not wait behind new requests.
     pub transaction_queue: Arc<Queue>,
     pub decoder_queue: Arc<Queue>,
+    /// For the requests that a cache miss has suspended.
+    pub fetch_queue: Arc<Queue>,
     pub stream_permits: Arc<Semaphore>,
-    pub dry_run_permits: Arc<Semaphore>,
-    /// The jobs that wait for a page from the store, and a signal for each new one.
-    pub page_wait_count: Counter,
-    pub miss_signal: Notify,
 }
 
 impl Database {
@@ -109,6 +107,7 @@ impl Database {
             reader_queue: create_queue(config.max_readers_per_database),
             transaction_queue: create_queue(config.max_readers_per_database),
             decoder_queue: create_queue(1),
+            fetch_queue: create_queue(MAX_SUSPENDED_REQUESTS),
             stream_permits: Arc::new(Semaphore::new(config.max_streams_per_database)),
             creation_time: runtime.get_monotonic_time(),
             usage: DatabaseUsage::default(),
@@ -120,16 +119,12 @@ impl Database {
             activity: Activity::default(),
             cancellation_signal: Notify::new(),
             streams: Mutex::default(),
-            dry_run_permits: Arc::new(Semaphore::new(MAX_DRY_RUNS_PER_DATABASE)),
-            page_wait_count: Counter::default(),
-            miss_signal: Notify::new(),
             request_count: Counter::default(),
             busy_end_time_ms: AtomicU64::new(0),
             transaction_count: Counter::default(),
         }
     }
 
-    /// Also waits for write capacity, so that only the first of the database's writers does.
     pub async fn acquire_write_lock(
         &self,
         volume: &dyn Volume,
@@ -138,6 +133,16 @@ impl Database {
     ) -> Result<WriteLock, SqlError> {
         let queue = &self.writer_queue;
         let permit = self.acquire_permit(queue, may_be_shed, deadline, "the write lock").await?;
+        self.create_write_lock(permit, volume, deadline).await
+    }
+
+    /// Waits for write capacity with the `permit` of `writer_queue`, so that only the first of the database's writers does.
+    pub async fn create_write_lock(
+        &self,
+        permit: Permit,
+        volume: &dyn Volume,
+        deadline: Duration,
+    ) -> Result<WriteLock, SqlError> {
         if !self.wait_until(deadline, "write capacity", volume.wait_for_write_capacity()).await? {
             let message = "checkpoints are behind, and too many writes are waiting; retry later";
             return Err(SqlError::refuse(ErrorCode::Overloaded, message));

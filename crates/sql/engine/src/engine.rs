@@ -10,7 +10,7 @@ use flotilla_sqlite::{MemoryBudget, Reservation};
 use foldhash::fast::FixedState;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use crate::ErrorCode;
 use crate::admission::{Admission, NodeResources};
@@ -47,8 +47,6 @@ pub struct Engine {
     next_pool_key: AtomicU64,
     pub(crate) resources: Arc<NodeResources>,
     pub(crate) thread_permits: ThreadPermits,
-    pub(crate) dry_run_permits: Arc<Semaphore>,
-    pub(crate) dry_run_budget: Arc<MemoryBudget>,
     pub(crate) unread_pushes: execution::UnreadPushes,
 }
 
@@ -67,8 +65,6 @@ impl Engine {
             volumes_with_streams: Mutex::default(),
             next_pool_key: AtomicU64::new(0),
             resources: NodeResources::new(runtime.clone()),
-            dry_run_permits: Arc::new(Semaphore::new(execution::MAX_DRY_RUNS)),
-            dry_run_budget: MemoryBudget::new(execution::DRY_RUN_MEMORY_LIMITS),
             unread_pushes: Default::default(),
         });
         runtime.spawn(Pool::Background, run_expiry(runtime.clone(), Arc::downgrade(&engine)));
@@ -89,7 +85,6 @@ impl Engine {
         let database = self.get_database(volume_id);
         let _expiry_guard = ExpiryGuard { engine: self, volume_id, database: database.clone() };
         let arrival_time = self.runtime.get_monotonic_time();
-        let small_body = (body.len() <= MAX_INLINE_BODY_BYTES).then(|| body.clone());
         let (plan, mut reservation) =
             self.decode(&database, options.endpoint, body, arrival_time).await?;
         let baton = match &plan.pipeline.baton {
@@ -122,22 +117,8 @@ impl Engine {
             return execution::run_to_end(self, &database, &job, stream, committer);
         }
         let deadline = arrival_time + self.config.queue_timeout;
-        let is_new_write =
-            stream.connection.is_none() && job.plan.contains_write(&stream.stored_sql);
-        let (dry_run_body, session) = (small_body.filter(|_| is_new_write), stream.session);
-        let dry_run = async {
-            // Boxed, so that the future of a request that does not wait is small.
-            Some(
-                Box::pin(self.start_dry_run_on_miss(&database, &job, dry_run_body?, session)).await,
-            )
-        };
-        let admission = async {
-            tokio::select! {
-                biased;
-                result = self.admit_request(&database, &job, &mut stream, &mut reservation, deadline) => result,
-                Some(never) = dry_run => match never {},
-            }
-        };
+        let admission =
+            self.admit_request(&database, &job, &mut stream, &mut reservation, deadline);
         // A transaction that began for a caller that has left would block writers until its timeout.
         let admission = abandonment.run_until_cancelled(admission).await;
         let admission = match admission.unwrap_or_else(|| Err(SqlError::for_abandonment())) {
@@ -148,8 +129,7 @@ impl Engine {
             let (sender, first_outcome) = oneshot::channel();
             *job.first_outcome_sender.lock() = Some(sender);
             // `admission` ends with this call, so that a slow reader delays no other request of its database.
-            let request =
-                AdmittedJob { database, job, _guards: (Admission::default(), reservation) };
+            let request = AdmittedJob::new(database, job, Admission::default(), reservation);
             let run = Box::pin(self.run_job(request, stream, committer, &abandonment, deadline));
             // A job that has streamed may end before this task runs.
             let mut first_outcome = first_outcome.fuse();
@@ -159,7 +139,7 @@ impl Engine {
                 result = run => first_outcome.now_or_never().and_then(Result::ok).map_or(result, Ok),
             };
         }
-        let request = AdmittedJob { database, job, _guards: (admission, reservation) };
+        let request = AdmittedJob::new(database, job, admission, reservation);
         self.run_job(request, stream, committer, &abandonment, deadline).await
     }
 
@@ -205,7 +185,7 @@ impl Engine {
 
     /// Returns the memory of connections, requests, uncommitted pages and large responses.
     pub fn get_memory_bytes(&self) -> usize {
-        self.budget.get_used_bytes() + self.dry_run_budget.get_used_bytes()
+        self.budget.get_used_bytes()
     }
 
     /// Returns the number of databases for which the engine holds any state.
@@ -217,12 +197,12 @@ impl Engine {
         if let Some(database) = self.databases.read().get(&id) {
             return database.clone();
         }
-        let create_database =
-            || Arc::new(self.create_database(self.runtime.create_child(), &self.budget));
+        let create_database = || Arc::new(self.create_database());
         self.databases.write().entry(id).or_insert_with(create_database).clone()
     }
 
-    pub(crate) fn create_database(&self, runtime: Runtime, budget: &Arc<MemoryBudget>) -> Database {
+    fn create_database(&self) -> Database {
+        let (runtime, budget) = (self.runtime.create_child(), &self.budget);
         let pool_key = self.next_pool_key.fetch_add(1, Relaxed);
         Database::new(runtime, pool_key, budget.create_account(), &self.resources, &self.config)
     }

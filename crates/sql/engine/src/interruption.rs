@@ -14,10 +14,14 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::admission::Admission;
 use crate::database::Database;
-use crate::execution::{self, DiscardedRun};
+use crate::execution::{self, DiscardedRun, RunOptions};
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
+use crate::suspension::Suspensions;
 use crate::{Committer, Engine, EngineConfig, ErrorCode, SqlError, SqlOutcome, Volume};
+
+/// Stands for the statement of an evicted request.
+const STATEMENT_TEXT: &str = "(a slow request waits for a thread)";
 
 /// The node's limit on the requests that the platform may not evict.
 pub(crate) struct ThreadPermits {
@@ -30,16 +34,29 @@ impl ThreadPermits {
     }
 }
 
-/// A request that its database has admitted.
+/// A request that its database has admitted. It is dropped by the blocking job that ends it, which then runs the
+/// next one of the database.
 pub(crate) struct AdmittedJob {
     pub database: Arc<Database>,
     pub job: Job,
-    /// Dropped by the blocking job that ends the request, which then runs the next one of the database.
-    pub _guards: (Admission, Reservation),
+    pub admission: Admission,
+    pub suspensions: Suspensions,
+    _reservation: Reservation,
+}
+
+impl AdmittedJob {
+    pub fn new(
+        database: Arc<Database>,
+        job: Job,
+        admission: Admission,
+        _reservation: Reservation,
+    ) -> Self {
+        Self { database, job, admission, suspensions: Suspensions::default(), _reservation }
+    }
 }
 
 impl Engine {
-    /// Runs `request` on a thread, and once more if the platform evicts it.
+    /// Runs `request` on a thread, and again after each suspension and after an eviction.
     pub(crate) async fn run_job(
         self: &Arc<Self>,
         mut request: AdmittedJob,
@@ -50,17 +67,19 @@ impl Engine {
     ) -> Result<SqlOutcome, SqlError> {
         let (database, volume) = (request.database.clone(), request.job.volume.clone());
         // A first run needs no permit, since a short request would wait for those of slow ones.
-        let mut permits = None;
+        let (mut permits, mut is_cancelled) = (None, false);
         let mut eviction_class = Some(match stream.connection {
             None => EvictionClass::Restartable,
             Some(_) => EvictionClass::Stateful,
         });
         loop {
-            let (mut _permit, mut is_cancelled) = (None, false);
+            let mut _permit = None;
             if let Some(permits) = permits {
                 let acquisition = acquire_permit(&database, permits, abandonment, deadline);
                 // Boxed, so that it does not enlarge the future of each request.
-                match Box::pin(database.wait_as_statement(volume.get_name(), acquisition)).await {
+                let wait =
+                    database.wait_as_statement(volume.get_name(), STATEMENT_TEXT, acquisition);
+                match Box::pin(wait).await {
                     Some(Ok(permit)) => _permit = Some(permit),
                     Some(Err(error)) => {
                         return request.job.refuse(self, &database, Some(stream), error);
@@ -75,20 +94,21 @@ impl Engine {
             let has_low_priority = !stream.has_open_transaction() && database.record_job_start();
             let (engine, interruption) =
                 (self.clone(), JobInterruption { token: token.clone(), eviction_class });
+            let options = RunOptions {
+                interruption,
+                is_cancelled,
+                used_time: request.suspensions.get_used_time(),
+                deferral_time: request
+                    .suspensions
+                    .get_deferral_time()
+                    .filter(|_| permits.is_none()),
+            };
             let processor_wait = self.begin_processor_wait(&database);
             let run = move || {
                 drop(processor_wait);
                 let AdmittedJob { database, job, .. } = &request;
-                execution::run(
-                    &engine,
-                    database,
-                    job,
-                    stream,
-                    committer,
-                    interruption,
-                    is_cancelled,
-                )
-                .map_err(|discarded| (Box::new(request), discarded))
+                execution::run(&engine, database, job, stream, committer, options)
+                    .map_err(|discarded| (Box::new(request), discarded))
             };
             let run = async {
                 match has_low_priority {
@@ -101,19 +121,43 @@ impl Engine {
                 result = run => result,
                 never = supervision => match never {},
             };
-            let (initial_stream, work);
-            (request, DiscardedRun { stream: initial_stream, committer, work }) = match result {
-                Ok(result) => return result,
-                Err((request, discarded)) => (*request, *discarded),
-            };
-            stream = match initial_stream {
-                Some(stream)
+            let (initial_stream, work, deferred_fetch);
+            (request, DiscardedRun { stream: initial_stream, committer, work, deferred_fetch }) =
+                match result {
+                    Ok(result) => return result,
+                    Err((request, discarded)) => (*request, *discarded),
+                };
+            stream = match (initial_stream, deferred_fetch) {
+                (Some(mut initial_stream), Some((fetch, run_time))) => {
+                    request.suspensions.record_discarded_run(run_time);
+                    let suspension = self.suspend_request(
+                        &mut request,
+                        &mut initial_stream,
+                        fetch,
+                        abandonment,
+                        deadline,
+                    );
+                    is_cancelled = match Box::pin(suspension).await {
+                        Ok(is_cancelled) => is_cancelled,
+                        Err(error) => {
+                            return request.job.refuse(
+                                self,
+                                &database,
+                                Some(initial_stream),
+                                error,
+                            );
+                        }
+                    };
+                    stream = initial_stream;
+                    continue;
+                }
+                (Some(stream), None)
                     if eviction_class == Some(EvictionClass::Restartable)
                         && !abandonment.is_cancelled() =>
                 {
                     stream
                 }
-                stream => {
+                (stream, _) => {
                     // Only here: a second run counts the same rows.
                     request.job.volume.record_work(work);
                     metrics::counter!("flotilla_sql_interruptions_total").increment(1);
@@ -131,7 +175,7 @@ impl Engine {
 
     /// Cancels `token` after `abandonment`, or after the timeout of the transaction of `stream`. The statement
     /// timeout is no bound, because it leaves out the wait for a core.
-    fn interrupt_abandoned_job<'a>(
+    pub(crate) fn interrupt_abandoned_job<'a>(
         &'a self,
         stream: &Stream,
         volume: &'a dyn Volume,

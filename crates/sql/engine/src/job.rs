@@ -87,7 +87,7 @@ impl Job {
             SqlError::Volume(VolumeError::Overloaded(message)) => {
                 Some(Error::new("OVERLOADED", message))
             }
-            SqlError::Volume(VolumeError::Closed) => None,
+            SqlError::Volume(VolumeError::Closed | VolumeError::Deferred) => None,
         };
         if let Some(statement_error) = statement_error {
             return self.reject(engine, database, &statement_error);

@@ -25,6 +25,7 @@ mod sql;
 mod stored_sql;
 mod stream;
 mod stream_table;
+mod suspension;
 mod volume;
 mod work;
 
@@ -50,5 +51,5 @@ pub use request::{
 };
 pub use session_url::{SESSION_SEGMENT, SessionState};
 pub use sql::prepares_later_statements;
-pub use volume::{Committer, Volume, VolumeId};
+pub use volume::{Committer, PageFetch, Volume, VolumeId};
 pub use work::Work;

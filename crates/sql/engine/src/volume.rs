@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_sqlite::{PageChanges, Snapshot, VolumeError};
+use futures::future::BoxFuture;
 
 use crate::Work;
 
@@ -15,6 +16,9 @@ pub struct VolumeId {
     pub database_id: u128,
     pub epoch: u64,
 }
+
+/// Brings a page into the cache. It starts at its first poll.
+pub type PageFetch = BoxFuture<'static, Result<(), VolumeError>>;
 
 #[async_trait]
 pub trait Volume: Send + Sync {
@@ -50,6 +54,15 @@ pub trait Volume: Send + Sync {
     /// Returns the newest durable state, which includes every acknowledged commit. A response that
     /// shows only this state waits for no upload.
     fn get_durable_snapshot(&self) -> Arc<dyn Snapshot>;
+
+    /// Until the monotonic time `deadline`, a cache miss of this request's snapshots may fail with
+    /// `VolumeError::Deferred` in place of a wait.
+    fn begin_deferral(&self, _deadline: Duration) {}
+
+    /// Makes misses wait again. Returns the fetch for the first read that has failed since `begin_deferral`.
+    fn end_deferral(&self) -> Option<PageFetch> {
+        None
+    }
 
     /// Waits while checkpoints are too far behind to accept a write to this database. Returns false
     /// at once if too many writes are waiting already.

@@ -521,9 +521,9 @@ impl Connection {
     pub(crate) fn call(&self, function: impl FnOnce() -> c_int) -> Result<c_int, Error> {
         let code = scope::enter(&self.context, function);
         self.context.has_call_committed.set(false);
-        self.context.restrict_reuse(Reuse::from_result_code(code));
         let cause = self.context.take_cause();
         self.context.check_volume()?;
+        self.context.restrict_reuse(Reuse::from_result_code(code));
         if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE) {
             if self.requires_transaction.get() && self.is_autocommit() {
                 return Err(cause.unwrap_or_else(|| {

@@ -77,7 +77,7 @@ impl Context {
     }
 
     pub fn get_reuse(&self) -> Reuse {
-        self.reuse.get()
+        if self.volume_error.borrow().is_some() { Reuse::Never } else { self.reuse.get() }
     }
 
     pub fn restrict_reuse(&self, limit: Reuse) {
@@ -86,8 +86,13 @@ impl Context {
     }
 
     pub fn set_cause(&self, cause: Error) {
+        // SQLite undoes a step that cannot read a page, but may keep a part of a schema that it cannot read.
+        let is_deferred_step = matches!(cause, Error::Volume(VolumeError::Deferred))
+            && !self.running_statement.get().is_null();
         // SQLite ignores the failure of some callbacks, so the result code may not show it.
-        self.restrict_reuse(Reuse::from_result_code(cause.get_code()));
+        if !is_deferred_step {
+            self.restrict_reuse(Reuse::from_result_code(cause.get_code()));
+        }
         if let Error::Volume(error) = &cause {
             self.volume_error.borrow_mut().get_or_insert_with(|| error.clone());
         }
@@ -100,6 +105,10 @@ impl Context {
 
     pub fn check_volume(&self) -> Result<(), VolumeError> {
         self.volume_error.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    pub fn clear_deferred_error(&self) {
+        self.volume_error.borrow_mut().take_if(|error| matches!(error, VolumeError::Deferred));
     }
 
     /// Starts the count of a request, so that a short one makes no progress check.
@@ -141,6 +150,7 @@ impl Context {
     pub fn record_rollback_work(&self, size_bytes: usize) -> Result<(), VolumeError> {
         self.record_work(size_bytes);
         self.check_volume()
+            .or_else(|error| matches!(error, VolumeError::Deferred).then_some(()).ok_or(error))
     }
 
     /// Does nothing while the handle opens.

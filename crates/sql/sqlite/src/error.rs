@@ -14,7 +14,7 @@ pub enum Error {
     Timeout,
     #[error(transparent)]
     MemoryLimit(#[from] MemoryLimitError),
-    /// The connection is unusable after this error.
+    /// The connection is unusable after this error, except through `reset_after_deferred_read`.
     #[error(transparent)]
     Volume(#[from] VolumeError),
 }

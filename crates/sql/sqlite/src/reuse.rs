@@ -96,6 +96,23 @@ impl Connection {
         }
     }
 
+    /// Undoes the transaction of a run that has ended with `VolumeError::Deferred`. Returns false if the connection must be
+    /// closed. Opening another one would parse the schema for each miss.
+    pub fn reset_after_deferred_read(&self) -> bool {
+        self.context.clear_deferred_error();
+        // A virtual table may keep what it has read or buffered.
+        if !self.schema.is_plain
+            || self.has_unpublished_commits()
+            || self.context.get_reuse() == Reuse::Never
+            || self.roll_back().is_err()
+            || self.get_reuse() == Reuse::Never
+        {
+            return false;
+        }
+        self.release_page_cache();
+        true
+    }
+
     /// Returns whether a statement since the last call may have changed the schema or its statistics.
     pub fn take_schema_invalidation(&self) -> bool {
         self.context.has_invalidated_schema.take()

@@ -17,6 +17,9 @@ pub enum VolumeError {
     /// The node lacks the memory for a commit, or for an old snapshot. The request has had no effect.
     #[error("{0}")]
     Overloaded(String),
+    /// The page is not cached. The request fetches it, and runs again.
+    #[error("the read of a page was deferred")]
+    Deferred,
 }
 
 /// An immutable state of a database.

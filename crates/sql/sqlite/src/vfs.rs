@@ -10,7 +10,7 @@ use rusqlite::ffi;
 
 use crate::context::Context;
 use crate::temporary_file::TemporaryFile;
-use crate::{Error, extension, scope};
+use crate::{Error, Reuse, extension, scope};
 
 pub(crate) const VFS_NAME: &CStr = c"flotilla";
 
@@ -309,7 +309,8 @@ unsafe fn read_committed_page(file: *mut ffi::sqlite3_file, read: &PageRead) -> 
             if scope::with_context(|current| ptr::eq(current, context)) != Some(true) {
                 return Ok(ffi::SQLITE_IOERR_READ);
             }
-            let page = context.file.borrow().read_committed_page(read.page_number)?;
+            let page = context.file.borrow().read_committed_page(read.page_number);
+            let page = page.inspect_err(|_| context.restrict_reuse(Reuse::Never))?;
             context.record_rollback_work(page.len())?;
             read.buffer.copy_from_nonoverlapping(page.as_ptr(), page.len());
             Ok(ffi::SQLITE_OK)

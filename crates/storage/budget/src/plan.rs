@@ -18,7 +18,6 @@ pub mod fixed {
     pub const MERGE_BYTES: usize = 48 << 20;
     pub const LARGE_COMMIT_BYTES: usize = 144 << 20;
     pub const KEYED_OUTCOME_BYTES: usize = 32 << 20;
-    pub const DRY_RUN_BYTES: usize = 64 << 20;
     /// The buffers of imports and exports, and the base of their heap.
     pub const TRANSFER_BYTES: usize = (256 + 160) << 20;
 
@@ -26,7 +25,6 @@ pub mod fixed {
         + MERGE_BYTES
         + LARGE_COMMIT_BYTES
         + KEYED_OUTCOME_BYTES
-        + DRY_RUN_BYTES
         + TRANSFER_BYTES;
 }
 
@@ -165,7 +163,7 @@ mod tests {
         let sizes = [plan.backlog_bytes, plan.page_cache_bytes, plan.sql_bytes, plan.shared_bytes];
         assert_eq!(
             (plan.bound_bytes, sizes.map(|bytes| bytes / MIB)),
-            (4 * GB, [768, 256, 512, 650])
+            (4 * GB, [768, 256, 512, 714])
         );
         assert_eq!(plan.scale_limit(576 << 20), 576 << 20);
     }

@@ -113,15 +113,7 @@ impl PageStore {
         if misses.requested_pages.len() > MAX_REQUESTED_COUNT {
             misses.requested_pages.clear();
         }
-        // Without its changed pages, which would stay charged.
-        let Version { database_id, transaction_id, page_size, page_count, .. } = *version;
-        let stored = Version::new(
-            database_id,
-            transaction_id,
-            page_size,
-            page_count,
-            version.layers.clone(),
-        );
+        let stored = version.clone_without_changes();
         let has_overflow = history.has_overflow_read.load(Relaxed);
         for sibling in indexes.into_iter().map(|index| siblings[index]) {
             if misses.requested_pages.insert(sibling) {

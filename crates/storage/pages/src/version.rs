@@ -79,6 +79,11 @@ impl Version {
         Self { database_id, transaction_id, page_size, page_count, layers, changed_pages }
     }
 
+    /// For a read of the layers that may outlast this version, whose changed pages would stay charged.
+    pub fn clone_without_changes(&self) -> Self {
+        Self { layers: self.layers.clone(), changed_pages: ChangedPages::new(), ..*self }
+    }
+
     pub fn get_summary(&self) -> VersionSummary {
         let Self { transaction_id, page_size, page_count, .. } = *self;
         VersionSummary { transaction_id, page_size, page_count, layers: self.layers.clone() }

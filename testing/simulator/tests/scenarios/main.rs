@@ -85,7 +85,7 @@ fn guarantees_hold_under_random_faults() {
         "flotilla_repeated_requests_total",
         "flotilla_shard_moves_total",
         "flotilla_snapshots_total",
-        "flotilla_sql_dry_runs_total",
+        "flotilla_sql_suspensions_total",
         "store.delete.layers",
         "store.delete.segments",
         "store.put.blobs",

@@ -34,12 +34,11 @@ const WARM_UP_TIME: Duration = Duration::from_secs(6);
 #[derive(Default)]
 pub(crate) struct Admission {
     _request_guard: Option<CounterGuard>,
-    _thread_permit: Option<Permit>,
+    pub thread_permit: Option<Permit>,
 }
 
 /// A job's wait for a page from the store.
 pub struct PageWait {
-    _guard: CounterGuard,
     _wait: ResourceWait,
 }
 
@@ -60,13 +59,11 @@ impl Engine {
     /// Returns `None` if the volume is closed.
     pub fn begin_page_wait(&self, id: VolumeId) -> Option<PageWait> {
         let database = self.databases.read().get(&id).cloned()?;
-        let guard = database.page_wait_count.increment();
-        database.miss_signal.notify_waiters();
-        for queue in [&database.writer_queue, &database.reader_queue] {
+        for queue in [&database.writer_queue, &database.reader_queue, &database.fetch_queue] {
             queue.set_warm_up_end_time(database.creation_time + WARM_UP_TIME);
         }
         let wait = self.resources.begin_wait(ResourceKind::Pages, &database.usage);
-        Some(PageWait { _guard: guard, _wait: wait })
+        Some(PageWait { _wait: wait })
     }
 
     /// Call it when a request's job is submitted, and drop the result when that starts.
@@ -140,7 +137,7 @@ impl Engine {
             let queue =
                 if is_new_work { &database.reader_queue } else { &database.transaction_queue };
             let permit = database.acquire_permit(queue, is_new_work, deadline, "a thread");
-            admission._thread_permit = Some(permit.await?);
+            admission.thread_permit = Some(permit.await?);
         }
         Ok(admission)
     }

@@ -12,6 +12,9 @@ use super::policy::{SheddingPolicy, TARGET_DELAY};
 use super::resources::NodeResources;
 use crate::{ErrorCode, SqlError};
 
+/// The waiters of `reacquire_permit` have lower ids.
+const FIRST_ARRIVAL_ID: u64 = 1 << 63;
+
 struct Waiter {
     /// Dropping it refuses the request.
     sender: oneshot::Sender<Permit>,
@@ -80,6 +83,19 @@ impl Queue {
     }
 
     pub async fn acquire_permit(self: &Arc<Self>, may_be_shed: bool) -> Result<Permit, SqlError> {
+        self.wait_for_permit(may_be_shed, FIRST_ARRIVAL_ID).await
+    }
+
+    /// For a request that has given up its permit to wait for a page. It precedes all that have had none yet.
+    pub async fn reacquire_permit(self: &Arc<Self>) -> Result<Permit, SqlError> {
+        self.wait_for_permit(false, 0).await
+    }
+
+    async fn wait_for_permit(
+        self: &Arc<Self>,
+        may_be_shed: bool,
+        id_offset: u64,
+    ) -> Result<Permit, SqlError> {
         let (receiver, _guard) = {
             let mut state = self.state.lock();
             if state.free_permit_count > 0 {
@@ -87,7 +103,8 @@ impl Queue {
                 return Ok(Permit(Some(self.clone())));
             }
             let (sender, receiver) = oneshot::channel();
-            let (id, arrival_time) = (state.next_waiter_id, self.runtime.get_monotonic_time());
+            let (id, arrival_time) =
+                (id_offset + state.next_waiter_id, self.runtime.get_monotonic_time());
             if may_be_shed && state.refuses_arrival(arrival_time) {
                 drop(state);
                 return Err(self.refuse_request());
@@ -131,7 +148,11 @@ impl Queue {
         }
         let now = self.runtime.get_monotonic_time();
         state.shed_waiters(now);
-        let (_, waiter) = state.waiters.pop_first()?;
+        let (id, waiter) = state.waiters.pop_first()?;
+        // Its short wait says nothing about the delay of the others.
+        if id < FIRST_ARRIVAL_ID {
+            return Some(waiter);
+        }
         let (delay, length) = (now.saturating_sub(waiter.arrival_time), state.waiters.len());
         if state.policy.record_departure(delay, length, self.resources.get_backlog(), now) {
             metrics::counter!("flotilla_overloads_total").increment(1);

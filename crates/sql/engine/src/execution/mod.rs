@@ -4,7 +4,6 @@ mod alter_column;
 mod arguments;
 mod closing;
 mod continuity;
-mod dry_run;
 mod failure;
 mod output;
 mod replay;
@@ -26,7 +25,6 @@ use flotilla_runtime::JobInterruption;
 use flotilla_sqlite::{Connection, Snapshot};
 
 use self::continuity::{PendingSetup, create_refusal};
-pub(crate) use self::dry_run::{DRY_RUN_MEMORY_LIMITS, MAX_DRY_RUNS, MAX_DRY_RUNS_PER_DATABASE};
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};
@@ -42,8 +40,9 @@ use crate::plan::find_last_transaction_end;
 use crate::stream::{ABORTED_CODE, Stream, Transaction};
 use crate::work::CpuTimer;
 use crate::{
-    Access, ClientTraits, Committer, Confirmation, Endpoint, Engine, ErrorCode, ReleaseCondition,
-    SqlError, SqlOptions, SqlOutcome, StreamEffect, Volume, VolumeError, Work, sql,
+    Access, ClientTraits, Committer, Confirmation, Endpoint, Engine, ErrorCode, PageFetch,
+    ReleaseCondition, SqlError, SqlOptions, SqlOutcome, StreamEffect, Volume, VolumeError, Work,
+    sql,
 };
 
 struct Execution<'a> {
@@ -84,13 +83,25 @@ struct Execution<'a> {
     shown_state: transaction::ShownState,
 }
 
-/// An interrupted run, which has had no effect.
+pub(crate) struct RunOptions {
+    pub interruption: JobInterruption,
+    /// Whether an operator has cancelled the request since its previous run.
+    pub is_cancelled: bool,
+    /// The part of the statement timeout that has passed.
+    pub used_time: Duration,
+    /// For this long, a cache miss ends the run if that can be repeated.
+    pub deferral_time: Option<Duration>,
+}
+
+/// A run that was interrupted or has missed a page, and has had no effect.
 pub(crate) struct DiscardedRun {
     /// The stream as it was before the run, or `None` if that state is lost.
     pub stream: Option<Stream>,
     pub committer: Committer,
     /// The rows of the statements that it completed.
     pub work: Work,
+    /// The fetch of the page that it has missed, and the time of the run.
+    pub deferred_fetch: Option<(PageFetch, Duration)>,
 }
 
 pub(crate) fn run(
@@ -99,9 +110,9 @@ pub(crate) fn run(
     job: &Job,
     mut stream: Stream,
     committer: Committer,
-    interruption: JobInterruption,
-    is_cancelled: bool,
+    options: RunOptions,
 ) -> Result<Result<SqlOutcome, SqlError>, Box<DiscardedRun>> {
+    let RunOptions { interruption, is_cancelled, used_time, deferral_time } = options;
     let _cpu_timer = CpuTimer::start(&database.runtime, &*job.volume);
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
@@ -109,12 +120,26 @@ pub(crate) fn run(
     let restart_point = RestartPoint::from_stream(&stream, job);
     let mut execution =
         Execution { is_cancelled, ..Execution::new(engine, database, job, stream, now) };
+    execution.deadline = execution.deadline.saturating_sub(used_time);
+    if let Some(time) = deferral_time.filter(|_| restart_point.is_some()) {
+        job.volume.begin_deferral(now + time);
+    }
     let requests = &job.plan.pipeline.requests;
     let result =
         database.runtime.run_interruptible(interruption, || execution.run_requests(requests));
+    // The volume decides, since SQLite ignores some failed reads.
+    let fetch = job.volume.end_deferral().filter(|_| result.is_some());
+    let result = result.filter(|_| fetch.is_none());
     let has_streamed = execution.output.get_streaming_deadline().is_some();
     if let Some(result) = result.or_else(|| has_streamed.then(|| Err(create_lost_cursor_error()))) {
         return Ok(end_request(execution, job, result, committer, replay_start));
+    }
+    let end_time = database.runtime.get_monotonic_time();
+    let deferred_fetch = fetch.map(|fetch| (fetch, end_time.saturating_sub(now)));
+    if let Some(connection) = execution.stream.connection.take_if(|_| deferred_fetch.is_some())
+        && connection.reset_after_deferred_read()
+    {
+        engine.pool.release_connection(database, connection, end_time);
     }
     let (is_cancelled, work) = (execution.is_cancelled, execution.output.work);
     match restart_point.and_then(|point| point.restore_stream(execution.stream)) {
@@ -125,7 +150,7 @@ pub(crate) fn run(
             let result = execution.run_requests(requests);
             Ok(end_request(execution, job, result, committer, None))
         }
-        stream => Err(Box::new(DiscardedRun { stream, committer, work })),
+        stream => Err(Box::new(DiscardedRun { stream, committer, work, deferred_fetch })),
     }
 }
 

@@ -22,6 +22,7 @@ use crate::sql::StatementKind;
 use crate::stream::{Stream, TransactionTimes};
 use crate::{
     Confirmation, Engine, ErrorCode, ReleaseCondition, SqlError, SqlOutcome, StreamEffect,
+    VolumeError,
 };
 
 /// A smaller result is sent whole, so that its request can be repeated if its database moves.
@@ -152,6 +153,9 @@ impl Streamer<'_> {
             self.wait_for_reader(cursor, connection)?;
             let lines = output.take_lines(CHUNK_BYTES);
             cursor.state.send_modify(|state| state.chunks.push_back(lines));
+        } else if job.volume.end_deferral().is_some() {
+            // A run whose response has begun cannot be repeated, so it waits for its later pages.
+            return Err(SqlError::from(VolumeError::Deferred).into());
         } else if !database.runtime.must_stop_job()
             && let Some(cursor) =
                 engine.cursors.open_cursor(job.volume.get_id(), database, self.holds_stream)

@@ -1,5 +1,6 @@
 //! A Hrana client that calls the engine directly.
 
+pub mod cold_volume;
 pub mod platform;
 pub mod volume;
 
@@ -10,13 +11,14 @@ use std::time::{Duration, Instant};
 
 use flotilla_engine::{
     Access, Confirmation, Endpoint, Engine, EngineConfig, SqlError, SqlOptions, SqlOutcome,
-    SqlRequest,
+    SqlRequest, Volume,
 };
 use flotilla_runtime::{CancellationToken, Runtime};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde_json::{Value, json};
 
+use self::cold_volume::{ColdCache, ColdVolume};
 use self::platform::{ManualClockPlatform, TOKIO};
 use self::volume::MemoryVolume;
 
@@ -30,6 +32,8 @@ pub struct Client {
     pub platform: Arc<ManualClockPlatform>,
     pub engine: Arc<Engine>,
     pub volume: Arc<MemoryVolume>,
+    /// Without it, no read misses.
+    pub cold_cache: Option<Arc<ColdCache>>,
     pub access: Access,
     pub options: SqlOptions,
     pub baton: Value,
@@ -60,6 +64,7 @@ impl Client {
             engine: Engine::start(Runtime::new(platform.clone()), config),
             platform,
             volume: MemoryVolume::new(1, 4096),
+            cold_cache: None,
             access: Access::ReadWrite,
             options: SqlOptions::default(),
             abandonment: CancellationToken::new(),
@@ -103,12 +108,14 @@ impl Client {
         let options = SqlOptions { endpoint, ..self.options.clone() };
         let request = SqlRequest { options, access, body: body.into(), abandonment };
         let on_continuation = move || _ = continuation_count.fetch_add(1, Relaxed);
-        let mut future = async move {
-            engine
-                .execute(volume.clone(), request, volume.create_committer(), on_continuation)
-                .await
-        }
-        .boxed();
+        let committer = volume.create_committer();
+        let volume: Arc<dyn Volume> = match &self.cold_cache {
+            Some(cache) => ColdVolume::new(volume, cache.clone()),
+            None => volume,
+        };
+        let mut future =
+            async move { engine.execute(volume, request, committer, on_continuation).await }
+                .boxed();
         match future.as_mut().now_or_never() {
             Some(result) => std::future::ready(result).boxed(),
             None => TOKIO.spawn(future).map(Result::unwrap).boxed(),

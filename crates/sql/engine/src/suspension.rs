@@ -1,0 +1,106 @@
+//! Lets a request wait for a missing page without the write lock and without a thread (journal/page-waits.md).
+//!
+//! A run that began without a connection ends at its first miss, and is discarded. The request fetches the page as a
+//! task, and runs again. So a miss delays no other request, and a cold database fetches many pages side by side.
+
+use std::time::Duration;
+
+use flotilla_runtime::CancellationToken;
+
+use crate::admission::Permit;
+use crate::database::Database;
+use crate::interruption::AdmittedJob;
+use crate::stream::Stream;
+use crate::{Engine, PageFetch, SqlError, VolumeError};
+
+/// The permits of a database's `fetch_queue`. More pages could be evicted before their requests have run.
+pub(crate) const MAX_SUSPENDED_REQUESTS: usize = 128;
+/// Each run repeats the work of the earlier ones. A request that exceeds either limit is a scan or a large statement,
+/// and waits inside SQLite from then on.
+const MAX_SUSPENSION_COUNT: usize = 16;
+const MAX_DISCARDED_TIME: Duration = Duration::from_millis(10);
+/// Stands for the statement that has missed.
+const STATEMENT_TEXT: &str = "(a request waits for a page)";
+
+/// Those of one request.
+#[derive(Default)]
+pub(crate) struct Suspensions {
+    count: usize,
+    discarded_time: Duration,
+    fetch_time: Duration,
+    /// Held until the request ends, so that its later misses do not queue again.
+    fetch_permit: Option<Permit>,
+}
+
+impl Suspensions {
+    /// Returns the time after its start for which the next run may be discarded at a miss.
+    pub fn get_deferral_time(&self) -> Option<Duration> {
+        MAX_DISCARDED_TIME
+            .checked_sub(self.discarded_time)
+            .filter(|_| self.count < MAX_SUSPENSION_COUNT)
+    }
+
+    /// Returns the part of the statement timeout that the request has used.
+    pub fn get_used_time(&self) -> Duration {
+        self.discarded_time + self.fetch_time
+    }
+
+    pub fn record_discarded_run(&mut self, time: Duration) {
+        metrics::counter!("flotilla_sql_suspensions_total").increment(1);
+        (self.count, self.discarded_time) = (self.count + 1, self.discarded_time + time);
+    }
+}
+
+impl Engine {
+    /// Releases the write lock or the thread permit of `request`, awaits `fetch`, and takes it again. Returns
+    /// whether an operator has cancelled the request, which then needs neither.
+    pub(crate) async fn suspend_request(
+        &self,
+        request: &mut AdmittedJob,
+        stream: &mut Stream,
+        fetch: PageFetch,
+        abandonment: &CancellationToken,
+        deadline: Duration,
+    ) -> Result<bool, SqlError> {
+        let AdmittedJob { database, job, admission, suspensions, .. } = request;
+        let (volume, token) = (&*job.volume, CancellationToken::new());
+        let supervision = self.interrupt_abandoned_job(stream, volume, abandonment, &token);
+        let had_write_lock = stream.write_lock.take().is_some();
+        let had_thread_permit = admission.thread_permit.take().is_some();
+        let Database { fetch_queue, reader_queue, writer_queue, runtime, .. } = &**database;
+        if suspensions.fetch_permit.is_none() {
+            let permit = database.acquire_permit(fetch_queue, true, deadline, "the object store");
+            let permit = abandonment.run_until_cancelled(permit).await;
+            suspensions.fetch_permit = Some(permit.ok_or_else(SqlError::for_abandonment)??);
+        }
+        let resumption = async {
+            let start_time = runtime.get_monotonic_time();
+            let page_wait = self.begin_page_wait(volume.get_id());
+            let fetch = runtime.run_until_cancelled(fetch);
+            let Some(result) =
+                database.wait_as_statement(volume.get_name(), STATEMENT_TEXT, fetch).await
+            else {
+                return Ok(true);
+            };
+            drop(page_wait);
+            result.ok_or(VolumeError::Closed)??;
+            suspensions.fetch_time += runtime.get_elapsed_time(start_time);
+            if had_write_lock {
+                let permit = writer_queue.reacquire_permit();
+                let permit = database.wait_until(deadline, "the write lock", permit).await??;
+                stream.write_lock =
+                    Some(database.create_write_lock(permit, volume, deadline).await?);
+            } else if had_thread_permit {
+                let permit = reader_queue.reacquire_permit();
+                admission.thread_permit =
+                    Some(database.wait_until(deadline, "a thread", permit).await??);
+            }
+            Ok(false)
+        };
+        tokio::select! {
+            biased;
+            result = token.run_until_cancelled(resumption) => result.ok_or_else(SqlError::for_abandonment)?,
+            never = supervision => match never {},
+        }
+    }
+}
