@@ -164,7 +164,7 @@ impl Node {
             return None;
         }
         let working_set = self.replace_working_set(id, |max_bytes| {
-            page_store.open_working_set(id, blocks, max_bytes)
+            page_store.open_working_set(id, blocks, !is_awaited, max_bytes)
         });
         if page_store.has_working_set(&working_set) {
             return Some(true);
@@ -193,7 +193,7 @@ impl Node {
         let page_store = &self.context.page_store;
         let blocks = page_store.list_cached_blocks(&self.list_active_layers(shard));
         self.replace_working_set(shard.id, |max_bytes| {
-            page_store.open_working_set(shard.id, blocks, max_bytes)
+            page_store.open_working_set(shard.id, blocks, true, max_bytes)
         });
     }
 

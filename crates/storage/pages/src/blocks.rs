@@ -9,6 +9,7 @@ use flotilla_store::{ObjectError, TrafficClass};
 
 use crate::cache::PackPosition;
 use crate::disk::split_range;
+use crate::disk_cache::BlockKey;
 use crate::fetches::wait_for_fetch;
 use crate::{Layer, PageError, PageStore};
 
@@ -24,6 +25,10 @@ pub(crate) struct Block {
 impl Block {
     pub fn get_position(&self) -> PackPosition {
         get_block_position(&self.layer.reference, self.index)
+    }
+
+    pub fn get_key(&self) -> BlockKey {
+        get_block_key(&self.layer.reference, self.index)
     }
 
     pub fn get_length(&self) -> usize {
@@ -45,6 +50,10 @@ pub(crate) fn list_blocks(layers: &[Arc<Layer>]) -> impl Iterator<Item = Block> 
 
 pub(crate) fn get_block_count(layer: &LayerRef) -> usize {
     (layer.length as usize).div_ceil(BLOCK_BYTES)
+}
+
+fn get_block_key(layer: &LayerRef, block: usize) -> BlockKey {
+    ((layer.pack, layer.offset), block)
 }
 
 fn get_block_position(layer: &LayerRef, block: usize) -> PackPosition {
@@ -71,6 +80,9 @@ impl PageStore {
         class: TrafficClass,
         decode: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, PageError> {
+        if class != TrafficClass::Compaction {
+            extent.group.record_request(self.get_time());
+        }
         let range = 0..extent.reference.length as usize;
         if let Some(value) = self.read_from_cache(&extent.reference, range.clone(), &decode) {
             Ok(value)
@@ -97,9 +109,9 @@ impl PageStore {
         let mut is_readable = true;
         for (block, within_block, within_bytes) in blocks() {
             let position = get_block_position(layer, block);
-            if let Some(disk_block) = self.disk_blocks.get(&position) {
+            if let Some(cached) = self.disk_cache.get_block(get_block_key(layer, block)) {
                 is_readable &=
-                    disk_block.read(&mut bytes[within_bytes], within_block.start).is_ok();
+                    cached.disk_block.read(&mut bytes[within_bytes], within_block.start).is_ok();
             } else {
                 bytes[within_bytes]
                     .copy_from_slice(self.get_recent_block(position)?.get(within_block)?);
@@ -109,7 +121,7 @@ impl PageStore {
         if value.is_none() {
             metrics::counter!("flotilla_cache_disk_errors_total").increment(1);
             for (block, ..) in blocks() {
-                self.disk_blocks.remove(&get_block_position(layer, block));
+                self.disk_cache.remove_block(get_block_key(layer, block));
             }
         }
         value
@@ -145,7 +157,8 @@ impl PageStore {
         decode(bytes.into()).map_err(|error| {
             // The bytes may have been damaged in transit, so the next read fetches them again.
             for (block, ..) in blocks() {
-                self.evict_block(get_block_position(&layer.reference, block));
+                self.disk_cache.remove_block(get_block_key(&layer.reference, block));
+                self.recent_blocks.lock().remove(get_block_position(&layer.reference, block));
             }
             create_read_error(layer, error)
         })
@@ -172,8 +185,8 @@ impl PageStore {
     }
 
     pub(crate) fn is_block_cached(&self, block: &Block) -> bool {
-        let position = block.get_position();
-        self.disk_blocks.contains_key(&position) || self.get_recent_block(position).is_some()
+        self.disk_cache.contains_block(block.get_key())
+            || self.get_recent_block(block.get_position()).is_some()
     }
 
     pub(crate) fn remove_cached_blocks(
@@ -185,13 +198,9 @@ impl PageStore {
 
     pub(crate) fn evict_layer(&self, layer: &LayerRef) {
         self.indexes.remove(&(layer.pack, layer.offset));
+        self.disk_cache.remove_layer((layer.pack, layer.offset));
         for block in 0..get_block_count(layer) {
-            self.evict_block(get_block_position(layer, block));
+            self.recent_blocks.lock().remove(get_block_position(layer, block));
         }
-    }
-
-    fn evict_block(&self, position: PackPosition) {
-        self.disk_blocks.remove(&position);
-        self.recent_blocks.lock().remove(position);
     }
 }

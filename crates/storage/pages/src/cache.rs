@@ -13,10 +13,11 @@ use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
-use crate::disk::{Disk, DiskBlock};
+use crate::disk::Disk;
+use crate::disk_cache::DiskCache;
 use crate::disk_writes::UnwrittenBlock;
+use crate::eviction_group::EvictionGroups;
 use crate::fetches::Fetch;
-use crate::layer::OpenLayer;
 use crate::loader::MissHistory;
 use crate::pack_writer::SNAPSHOT_BUFFER_BYTES;
 use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
@@ -89,14 +90,16 @@ pub struct PageStore {
     /// The size of all indexes that were ever cached.
     inserted_index_bytes: AtomicU64,
     pub(crate) recent_blocks: Mutex<RecentBlocks>,
-    pub(crate) disk_blocks: Cache<PackPosition, Arc<DiskBlock>>,
+    pub(crate) disk_cache: DiskCache,
+    pub(crate) eviction_groups: EvictionGroups,
     pub(crate) disk: Arc<Disk>,
     /// The size of recently flushed layers, relative to that of their pages.
     pub(crate) compression_ratio: Mutex<f64>,
     pub(crate) fetches: Mutex<BTreeMap<PackPosition, Fetch>>,
     /// Those of single pages and indexes, by their pack, start and end.
     pub(crate) range_fetches: Mutex<BTreeMap<(PackId, u64, u64), Fetch>>,
-    pub(crate) open_layers: Mutex<BTreeMap<PackPosition, OpenLayer>>,
+    /// The number of `Layer`s at each position, such as those of a working set and of a replica.
+    pub(crate) open_layers: Mutex<BTreeMap<PackPosition, usize>>,
     pub(crate) retains_closed_layers: AtomicBool,
     pub(crate) unwritten_blocks: Mutex<Vec<UnwrittenBlock>>,
     pub(crate) disk_write_permits: Semaphore,
@@ -131,11 +134,8 @@ impl PageStore {
             decoded_bytes,
             inserted_index_bytes: AtomicU64::new(0),
             recent_blocks: Mutex::new(RecentBlocks::new(fetched_bytes)),
-            disk_blocks: create_cache(
-                config.disk_bytes.saturating_sub(reserve_bytes),
-                BLOCK_BYTES as u64,
-                |block| block.get_size(),
-            ),
+            disk_cache: DiskCache::new(config.disk_bytes.saturating_sub(reserve_bytes)),
+            eviction_groups: EvictionGroups::default(),
             disk: Disk::new(device, config.disk_bytes),
             compression_ratio: Mutex::new(1.0),
             fetches: Mutex::default(),
@@ -171,6 +171,10 @@ impl PageStore {
         }
     }
 
+    pub(crate) fn get_time(&self) -> Duration {
+        self.store.get_runtime().get_monotonic_time()
+    }
+
     pub fn get_snapshot_buffer_bytes(&self) -> usize {
         SNAPSHOT_BUFFER_BYTES - self.snapshot_buffer_permits.available_permits()
     }
@@ -182,7 +186,7 @@ impl PageStore {
 
     /// Returns whether new blocks evict others. Replaced layers keep freeing a part of the disk.
     pub(crate) fn is_disk_full(&self) -> bool {
-        self.disk_blocks.weight() >= self.disk_blocks.capacity() / 2
+        self.disk_cache.get_used_bytes() >= self.disk_cache.capacity_bytes / 2
     }
 
     /// Returns the bytes in use in memory and on disk.
@@ -191,7 +195,7 @@ impl PageStore {
             memory_bytes: self.pages.weight()
                 + self.indexes.weight()
                 + self.recent_blocks.lock().get_used_bytes(),
-            disk_bytes: self.disk_blocks.weight(),
+            disk_bytes: self.disk_cache.get_used_bytes(),
         }
     }
 }

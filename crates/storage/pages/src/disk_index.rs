@@ -11,8 +11,8 @@ use flotilla_runtime::Pool;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blocks::BLOCK_BYTES;
-use crate::cache::PackPosition;
 use crate::disk::SLOT_BYTES;
+use crate::disk_cache::BlockKey;
 use crate::{CacheDevice, PageStore};
 
 /// It bounds the time of a start. It covers a cache of 16 GB or more.
@@ -22,13 +22,13 @@ const MAX_INDEX_BYTES: u64 = 64 * MAX_BLOCK_COUNT as u64;
 const RETENTION_TIME: Duration = Duration::from_secs(300);
 
 /// Each block with its slots.
-type DiskIndex = Vec<(PackPosition, Box<[u32]>)>;
+type DiskIndex = Vec<(BlockKey, Box<[u32]>)>;
 /// At the start of the file: `hash_layout`, and the offset, length and hash of the index.
 type Header = [[u8; 8]; 4];
 
 /// A node with another layout or `max_bytes` starts with an empty cache.
 fn hash_layout(max_bytes: u64) -> u64 {
-    xxh3_64(format!("{SLOT_BYTES} {BLOCK_BYTES} {max_bytes}").as_bytes())
+    xxh3_64(format!("layers {SLOT_BYTES} {BLOCK_BYTES} {max_bytes}").as_bytes())
 }
 
 /// Returns the offset, length and hash of the index.
@@ -51,7 +51,9 @@ fn take_index(device: &dyn CacheDevice, max_bytes: u64) -> Option<DiskIndex> {
     device.write_at(Header::default().as_flattened(), 0).ok()?;
     let mut bytes = vec![0; length as usize];
     device.read_at(&mut bytes, offset).ok()?;
-    (xxh3_64(&bytes) == hash).then(|| postcard::from_bytes(&bytes).ok())?
+    let index: DiskIndex =
+        (xxh3_64(&bytes) == hash).then(|| postcard::from_bytes(&bytes).ok())??;
+    index.iter().all(|((_, block), _)| *block <= u32::MAX as usize / BLOCK_BYTES).then_some(index)
 }
 
 impl PageStore {
@@ -62,9 +64,9 @@ impl PageStore {
 
     /// Call it once the incarnation has stopped.
     pub fn save_disk_index(&self) -> io::Result<()> {
-        let blocks = self.disk_blocks.iter().take(MAX_BLOCK_COUNT);
+        let blocks = self.disk_cache.list_blocks().into_iter().take(MAX_BLOCK_COUNT);
         let index: DiskIndex =
-            blocks.map(|(position, block)| (position, block.slots.clone())).collect();
+            blocks.map(|(key, block)| (key, block.disk_block.slots.clone())).collect();
         if index.is_empty() {
             return Ok(());
         }
@@ -80,8 +82,10 @@ impl PageStore {
     /// Call it before the first write to the disk.
     pub(crate) fn restore_disk_index(self: &Arc<Self>) {
         let Some(index) = take_index(&*self.disk.device, self.disk.max_bytes) else { return };
-        for (position, block) in self.disk.restore_blocks(index) {
-            self.disk_blocks.insert(position, Arc::new(block));
+        // Each layer moves to the group of its database once it is opened.
+        let group = self.eviction_groups.open_group(None, self.get_time());
+        for (key, block) in self.disk.restore_blocks(index) {
+            self.disk_cache.insert_block(key, &group, block);
         }
         let page_store = self.clone();
         self.store.get_runtime().spawn(Pool::Background, async move {
@@ -91,12 +95,10 @@ impl PageStore {
     }
 
     fn evict_blocks_of_closed_layers(&self) {
-        let positions: Vec<_> = self.disk_blocks.iter().map(|(position, _)| position).collect();
-        for position @ (pack, offset) in positions {
+        for ((position, _), _) in self.disk_cache.list_blocks() {
             let layers = self.open_layers.lock();
-            let layer = layers.range((pack, 0)..=position).next_back();
-            if layer.is_none_or(|((_, start), layer)| offset - start >= layer.length) {
-                self.disk_blocks.remove(&position);
+            if !layers.contains_key(&position) {
+                self.disk_cache.remove_layer(position);
             }
         }
     }

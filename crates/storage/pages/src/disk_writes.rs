@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::blocks::{BLOCK_BYTES, Block, list_blocks};
-use crate::cache::PackPosition;
 use crate::disk::SLOT_BYTES;
 use crate::{Layer, PageStore};
 
@@ -25,7 +24,7 @@ impl PageStore {
     pub(crate) fn cache_layers(&self, layers: &[Arc<Layer>], pack_bytes: &Bytes) {
         self.write_to_disk(list_blocks(layers).map(|block| {
             let range = block.get_range();
-            (block.get_position(), pack_bytes.slice(range.start as usize..range.end as usize))
+            (block, pack_bytes.slice(range.start as usize..range.end as usize))
         }));
     }
 
@@ -53,23 +52,22 @@ impl PageStore {
         // Their layers stay open until the end, so that closing one evicts what is written here.
         let mut blocks = std::mem::take(&mut *self.unwritten_blocks.lock());
         self.write_to_disk(blocks.iter_mut().filter_map(|(block, bytes)| {
-            let position = block.get_position();
-            let bytes = bytes.take().or_else(|| self.get_recent_block(position));
+            let bytes = bytes.take().or_else(|| self.get_recent_block(block.get_position()));
             if bytes.is_none() {
                 metrics::counter!("flotilla_cache_skipped_writes_total").increment(1);
             }
-            Some((position, bytes?))
+            Some((block.clone(), bytes?))
         }));
     }
 
-    pub(crate) fn write_to_disk(&self, blocks: impl IntoIterator<Item = (PackPosition, Bytes)>) {
+    pub(crate) fn write_to_disk(&self, blocks: impl IntoIterator<Item = (Block, Bytes)>) {
         // A batch is written before its insertion evicts other blocks.
-        let reserve_bytes = self.disk.max_bytes.saturating_sub(self.disk_blocks.capacity());
+        let reserve_bytes = self.disk.max_bytes.saturating_sub(self.disk_cache.capacity_bytes);
         let max_bytes = MAX_BATCH_BYTES.min(reserve_bytes / BATCHES_PER_RESERVE) as usize;
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        for (position, bytes) in blocks {
+        for (block, bytes) in blocks {
             batch_bytes += bytes.len().next_multiple_of(SLOT_BYTES);
-            batch.push((position, bytes));
+            batch.push((block, bytes));
             if batch_bytes + BLOCK_BYTES > max_bytes {
                 self.write_batch(&batch);
                 (batch, batch_bytes) = (Vec::new(), 0);
@@ -78,13 +76,14 @@ impl PageStore {
         self.write_batch(&batch);
     }
 
-    fn write_batch(&self, batch: &[(PackPosition, Bytes)]) {
+    fn write_batch(&self, batch: &[(Block, Bytes)]) {
         let contents: Vec<_> = batch.iter().map(|(_, bytes)| &bytes[..]).collect();
         match self.disk.write_blocks(&contents) {
             Ok(disk_blocks) => {
-                for ((position, _), disk_block) in batch.iter().zip(disk_blocks) {
-                    self.disk_blocks.insert(*position, Arc::new(disk_block));
+                for ((block, _), disk_block) in batch.iter().zip(disk_blocks) {
+                    self.disk_cache.insert_block(block.get_key(), &block.layer.group, disk_block);
                 }
+                self.disk_cache.evict_excess(self.get_time());
             }
             Err(_) => metrics::counter!("flotilla_cache_disk_errors_total").increment(1),
         }

@@ -57,7 +57,9 @@ impl PackWriter<'_> {
                 let permit = self.reserve_memory(2 * page_bytes).await;
                 let images = pages.list_pages();
                 let builder = pages.encode().await;
-                let layer = self.add_reserved_layer(region, builder, Some(permit)).await;
+                let layer = self
+                    .add_database_layer(Some(version.database_id), region, builder, Some(permit))
+                    .await;
                 self.get_page_store().record_flush(page_bytes, layer.reference.length);
                 self.get_page_store().update_cached_pages(version, &layer, images);
                 new_layers.push(layer);

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use flotilla_format::keys::format_pack_key;
-use flotilla_format::{LayerRef, PackId, Sequence, ShardId};
+use flotilla_format::{DatabaseId, LayerRef, PackId, Sequence, ShardId};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use crate::PageStore;
 use crate::cache::PackPosition;
+use crate::eviction_group::EvictionGroup;
 use crate::page_filter::PageFilter;
 
 struct Pack {
@@ -57,19 +57,17 @@ pub struct Layer {
     pub(crate) pack: PackReference,
     /// Set once a flush has written the layer or a read has seen its index. It outlasts the cached index.
     pub(crate) page_filter: PageFilter,
-    /// Set once `PageStore::load_initial_blocks` has run for a version that starts with this layer.
-    pub(crate) initial_load: OnceCell<()>,
+    pub(crate) group: Arc<EvictionGroup>,
+    /// The `eviction_count` of the group when `PageStore::load_initial_blocks` last ran for a version that starts
+    /// with this layer.
+    pub(crate) loaded_eviction_count: AtomicU32,
+    /// Held during that load, so that concurrent requests share it.
+    pub(crate) load_lock: tokio::sync::Mutex<()>,
     /// Held during the fetch of the index, so that concurrent reads share it.
     pub(crate) index_lock: tokio::sync::Mutex<()>,
     /// Whether its blocks stay cached once it is closed.
     is_retained: AtomicBool,
     page_store: Weak<PageStore>,
-}
-
-pub(crate) struct OpenLayer {
-    pub length: u32,
-    /// The number of its `Layer`s, such as those of a working set and of a replica.
-    count: usize,
 }
 
 /// Sorted by region, and newest first within a region.
@@ -95,12 +93,19 @@ pub(crate) fn list_page_layers(
 }
 
 impl Layer {
-    fn new(reference: LayerRef, pack: PackReference, page_store: Weak<PageStore>) -> Arc<Self> {
+    fn new(
+        reference: LayerRef,
+        pack: PackReference,
+        group: Arc<EvictionGroup>,
+        page_store: Weak<PageStore>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             reference,
             pack,
             page_filter: PageFilter::new(),
-            initial_load: OnceCell::new(),
+            group,
+            loaded_eviction_count: u32::MAX.into(),
+            load_lock: ().into(),
             index_lock: ().into(),
             is_retained: false.into(),
             page_store,
@@ -110,7 +115,8 @@ impl Layer {
     #[cfg(test)]
     pub(crate) fn open_detached(reference: LayerRef) -> Arc<Self> {
         let pack = PackReference::new(&Pack::new(ShardId(0), reference.pack, 0));
-        Self::new(reference, pack, Weak::new())
+        let groups = crate::eviction_group::EvictionGroups::default();
+        Self::new(reference, pack, groups.open_group(None, Default::default()), Weak::new())
     }
 
     pub(crate) fn get_position(&self) -> PackPosition {
@@ -133,8 +139,8 @@ impl Drop for Layer {
             && let Entry::Occupied(mut entry) =
                 page_store.open_layers.lock().entry(self.get_position())
         {
-            entry.get_mut().count -= 1;
-            if entry.get().count == 0 && !page_store.retains_closed_layers.load(Ordering::Relaxed) {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 && !page_store.retains_closed_layers.load(Ordering::Relaxed) {
                 entry.remove();
                 if !self.is_retained.load(Ordering::Relaxed) {
                     page_store.evict_layer(&self.reference);
@@ -178,15 +184,27 @@ impl PackSet {
         PackReference::new(&self.entries.lock().entry(id).or_insert_with(create_entry).pack)
     }
 
-    /// The layer is evicted from the caches when the last result for it is dropped.
-    pub fn open_layer(&self, reference: LayerRef) -> Arc<Layer> {
+    /// The layer is evicted from the caches when the last result for it is dropped. `database_id` is `None` for an
+    /// extent, and for a layer that no database has yet.
+    pub fn open_layer(&self, reference: LayerRef, database_id: Option<DatabaseId>) -> Arc<Layer> {
         let size = reference.offset.saturating_add(reference.length);
         let pack = self.open_pack(reference.pack, size);
-        let (position, length) = ((reference.pack, reference.offset), reference.length);
-        (self.page_store.open_layers.lock().entry(position))
-            .or_insert(OpenLayer { length, count: 0 })
-            .count += 1;
-        Layer::new(reference, pack, Arc::downgrade(&self.page_store))
+        let (page_store, position) = (&self.page_store, (reference.pack, reference.offset));
+        *page_store.open_layers.lock().entry(position).or_default() += 1;
+        let now = page_store.get_time();
+        let group = page_store.eviction_groups.open_group(database_id, now);
+        group.end_standby(now);
+        page_store.disk_cache.set_group(position, &group);
+        Layer::new(reference, pack, group, Arc::downgrade(&self.page_store))
+    }
+
+    /// Opens those of `layers` again that were written before they had their database.
+    pub fn assign_layers(&self, layers: &[Arc<Layer>], database_id: DatabaseId) -> Layers {
+        let assign_layer = |layer: &Arc<Layer>| match layer.group.database_id == Some(database_id) {
+            true => layer.clone(),
+            false => self.open_layer(layer.reference, Some(database_id)),
+        };
+        layers.iter().map(assign_layer).collect()
     }
 
     /// Keeps the packs of `layers`, which record `sequence` refers to, until it is in a snapshot.

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 
 use crate::blocks::{BLOCK_BYTES, Block, list_blocks};
 use crate::cache::PackPosition;
+use crate::eviction_group::RetentionCost;
 use crate::layer::get_region_layers;
+use crate::prefetch::count_layer_bytes;
 use crate::{Layer, Layers, PageStore, Version};
 
 /// A point query by an index misses less often, so it causes no load. A transaction that has this many
@@ -22,13 +24,13 @@ const BLOCK_COUNT_STEP: usize = 32;
 const MAX_BLOCKS_PER_MISS: usize = 512;
 /// A longer time without a miss ends a series.
 const SERIES_TIMEOUT: Duration = Duration::from_secs(1);
+/// An active database has a request for each 4 MB within 100 s.
+const MAX_ACTIVE_COST: RetentionCost = 400e6;
 /// After this many blocks, the order is computed again from the latest miss.
 const BLOCKS_PER_ROUND: usize = 1536;
 
 /// This many misses in a row, each at most a region from the one before, show that a transaction reads in order.
 const MIN_SEQUENTIAL_COUNT: usize = 6;
-/// A full cache keeps a block that nothing has read for 3% of its size. The window ahead of a scan is half of that.
-const WINDOW_DIVISOR: u64 = 64;
 /// The rounds that load one window at a time, so that the link stays busy beside a round's last or stalled request.
 const MAX_WINDOW_ROUNDS: usize = 4;
 
@@ -71,19 +73,21 @@ pub(crate) struct MissHistory {
     is_descending: bool,
     /// The number of blocks that may still be loaded.
     remaining_block_count: usize,
-    /// Whether a scan has missed since the last round began.
-    has_scan: bool,
+    /// Whether a miss that awaits the load has occurred since the last round began.
+    is_awaited: bool,
     loader_count: usize,
     /// Those of the running rounds.
     loading_blocks: BTreeSet<PackPosition>,
 }
 
 impl MissHistory {
-    fn record_miss(&mut self, now: Duration, region: u32) {
+    /// Each miss of a database that `is_active` earns blocks.
+    fn record_miss(&mut self, now: Duration, region: u32, is_active: bool) {
         let is_continued = now.saturating_sub(self.last_miss_time) <= SERIES_TIMEOUT;
         self.miss_count = if is_continued { self.miss_count + 1 } else { 1 };
         (self.last_miss_time, self.last_region) = (now, region);
-        let excess_count = self.miss_count.saturating_sub(MIN_MISS_COUNT);
+        let excess_count =
+            self.miss_count.saturating_sub(if is_active { 0 } else { MIN_MISS_COUNT });
         self.remaining_block_count += (excess_count * BLOCK_COUNT_STEP).min(MAX_BLOCKS_PER_MISS);
     }
 
@@ -93,13 +97,13 @@ impl MissHistory {
         if block_count == 0 {
             self.loader_count -= 1;
             if self.loader_count == 0 {
-                (self.remaining_block_count, self.has_scan) = (0, false);
+                (self.remaining_block_count, self.is_awaited) = (0, false);
             }
             return None;
         }
-        let class = if self.has_scan { TrafficClass::Awaited } else { TrafficClass::Deferrable };
+        let class = if self.is_awaited { TrafficClass::Awaited } else { TrafficClass::Deferrable };
         // The rounds of a window all serve one scan.
-        self.has_scan &= !is_whole;
+        self.is_awaited &= !is_whole;
         Some(class)
     }
 }
@@ -109,15 +113,17 @@ impl PageStore {
     /// reader is, since its other blocks would be evicted unread.
     pub(crate) fn record_miss(self: &Arc<Self>, version: &Version, misses: TransactionMisses) {
         let is_whole = self.is_loaded_whole(version);
+        let is_active = is_whole && self.is_active(version);
         if !is_whole && misses.sequential_count < MIN_SEQUENTIAL_COUNT {
             return;
         }
         let shared_history = self.miss_histories.get(&version.database_id).unwrap_or_default();
         self.miss_histories.insert(version.database_id, shared_history.clone());
         let mut history = shared_history.lock();
-        history.record_miss(self.store.get_runtime().get_monotonic_time(), misses.last_region);
+        history.record_miss(self.get_time(), misses.last_region, is_active);
         history.is_descending = misses.is_descending;
-        history.has_scan |= misses.is_scan();
+        // On a slow store, every miss is far beyond the usual latency, and a paced load would leave many.
+        history.is_awaited |= misses.is_scan() || is_active && !self.store.is_fast();
         let max_loader_count = if is_whole { 1 } else { MAX_WINDOW_ROUNDS };
         if history.remaining_block_count > 0 && history.loader_count < max_loader_count {
             history.loader_count += 1;
@@ -158,12 +164,25 @@ impl PageStore {
     }
 
     pub(crate) fn is_loaded_whole(&self, version: &Version) -> bool {
+        let size = count_layer_bytes(&version.layers) as u64;
         version.get_size() <= self.get_max_prefetch_bytes()
+            && (version.layers.first()).is_some_and(|layer| {
+                self.disk_cache.has_room_for(&layer.group, size, self.get_time())
+            })
+    }
+
+    /// Returns whether the requests of the database are frequent enough to pay for its download.
+    fn is_active(&self, version: &Version) -> bool {
+        version.layers.first().is_some_and(|layer| {
+            layer.group.has_request_rate()
+                && layer.group.compute_retention_cost(version.get_size(), self.get_time())
+                    <= MAX_ACTIVE_COST
+        })
     }
 
     fn get_window_bytes(&self) -> u64 {
         let memory_bytes = self.recent_blocks.lock().get_capacity_bytes() / 2;
-        memory_bytes.max(self.disk_blocks.capacity() / WINDOW_DIVISOR)
+        memory_bytes.max(self.disk_cache.get_window_bytes())
     }
 }
 
@@ -202,7 +221,7 @@ mod tests {
     fn record_misses(history: &mut MissHistory, start_seconds: u64, miss_count: u32) {
         for index in 0..miss_count {
             let delay = Duration::from_millis(10) * index;
-            history.record_miss(Duration::from_secs(start_seconds) + delay, 0);
+            history.record_miss(Duration::from_secs(start_seconds) + delay, 0, false);
         }
     }
 

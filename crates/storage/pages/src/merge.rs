@@ -115,10 +115,13 @@ impl Merge {
 impl MergedLayer {
     /// The result is in the store once `writer` has finished.
     pub async fn write_layer(self, writer: &mut PackWriter<'_>) -> Replacement {
+        let database_id = self.old_layers[0].group.database_id;
         let old_layers: Vec<_> = self.old_layers.iter().map(|layer| layer.reference).collect();
         let mut new_layer = None;
         if let Some(builder) = self.builder {
-            let layer = new_layer.insert(writer.add_layer(old_layers[0].region, builder).await);
+            let layer = new_layer.insert(
+                writer.add_database_layer(database_id, old_layers[0].region, builder, None).await,
+            );
             metrics::counter!("flotilla_merged_bytes_total")
                 .increment(layer.reference.length.into());
         }

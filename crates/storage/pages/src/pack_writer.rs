@@ -2,7 +2,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_format::{Epoch, LayerBuilder, LayerRef, PackId};
+use flotilla_format::{DatabaseId, Epoch, LayerBuilder, LayerRef, PackId};
 use flotilla_runtime::Pool;
 use flotilla_store::Store;
 use futures::FutureExt;
@@ -67,7 +67,7 @@ impl<'a> PackWriter<'a> {
     }
 
     pub async fn add_layer(&mut self, region: u32, builder: LayerBuilder) -> Arc<Layer> {
-        self.add_reserved_layer(region, builder, None).await
+        self.add_database_layer(None, region, builder, None).await
     }
 
     /// Adds bytes that hold no pages, for `PageStore::read_extent`.
@@ -77,21 +77,24 @@ impl<'a> PackWriter<'a> {
             pack_bytes.extend_from_slice(bytes);
             LayerRef::from_extent(pack, offset, bytes.len() as u32, xxh3_64(bytes))
         };
-        self.append_to_pack(append, None).await
+        self.append_to_pack(None, append, None).await
     }
 
     /// Keeps as much of `permit` as the layer takes, until it is uploaded.
-    pub(crate) async fn add_reserved_layer(
+    pub(crate) async fn add_database_layer(
         &mut self,
+        database_id: Option<DatabaseId>,
         region: u32,
         builder: LayerBuilder,
         permit: Option<OwnedSemaphorePermit>,
     ) -> Arc<Layer> {
-        self.append_to_pack(|pack, bytes| builder.finish(region, pack, bytes), permit).await
+        self.append_to_pack(database_id, |pack, bytes| builder.finish(region, pack, bytes), permit)
+            .await
     }
 
     async fn append_to_pack(
         &mut self,
+        database_id: Option<DatabaseId>,
         append: impl FnOnce(PackId, &mut Vec<u8>) -> LayerRef,
         permit: Option<OwnedSemaphorePermit>,
     ) -> Arc<Layer> {
@@ -110,7 +113,7 @@ impl<'a> PackWriter<'a> {
         open_pack.memory_permits.extend(permit.and_then(|mut permit| {
             permit.split(permit.num_permits().min(reference.length as usize))
         }));
-        let layer = self.packs.open_layer(reference);
+        let layer = self.packs.open_layer(reference, database_id);
         open_pack.layers.push(layer.clone());
         if open_pack.bytes.len() >= PACK_BYTES {
             self.start_upload();

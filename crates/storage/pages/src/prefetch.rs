@@ -85,13 +85,13 @@ impl Misses {
     }
 }
 
-fn count_layer_bytes(layers: &[Arc<Layer>]) -> usize {
+pub(crate) fn count_layer_bytes(layers: &[Arc<Layer>]) -> usize {
     layers.iter().map(|layer| layer.reference.length as usize).sum()
 }
 
 impl PageStore {
-    /// Waits for the one-time fetch of a small database, or of the first pages of a large one. Drop the
-    /// result once the request has run.
+    /// Counts a request, and waits for the fetch of a cold database: all of a small one, or the first pages of a large
+    /// one. Drop the result once the request has run.
     ///
     /// A request waits here as a task. Inside SQLite it would block a thread, and the first requests
     /// after a takeover would start one for each database.
@@ -99,9 +99,17 @@ impl PageStore {
         self: &Arc<Self>,
         version: &VersionSummary,
     ) -> Option<LoadGuard> {
-        let mut guard = None;
-        let load = async { guard = Box::pin(self.fetch_initial_blocks(&version.layers)).await };
-        version.layers.first()?.initial_load.get_or_init(|| load).await;
+        let layer = version.layers.first()?;
+        layer.group.record_request(self.get_time());
+        let find_new_count = || {
+            let count = layer.group.eviction_count.load(Ordering::Relaxed);
+            (count != layer.loaded_eviction_count.load(Ordering::Relaxed)).then_some(count)
+        };
+        find_new_count()?;
+        let _lock = layer.load_lock.lock().await;
+        let eviction_count = find_new_count()?;
+        let guard = Box::pin(self.fetch_initial_blocks(&version.layers)).await;
+        layer.loaded_eviction_count.store(eviction_count, Ordering::Relaxed);
         guard
     }
 

@@ -2,15 +2,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use flotilla_format::{LayerRef, ShardId};
+use flotilla_format::{DatabaseId, LayerRef, ShardId};
 use flotilla_store::TrafficClass;
 
 use crate::blocks::{Block, get_block_count, list_blocks};
 use crate::{Layer, PackSet, PageStore};
 
-/// Layers, each with ranges of its blocks.
-pub type BlockList = Vec<(LayerRef, Vec<Range<usize>>)>;
+/// Databases, each with the expected time until its next request, and its layers with ranges of their blocks.
+pub type BlockList = Vec<(DatabaseId, Duration, Vec<(LayerRef, Vec<Range<usize>>)>)>;
 
 /// While it exists, its blocks are evicted only for lack of space.
 #[derive(Clone, Default)]
@@ -55,22 +56,37 @@ impl PageStore {
             }
             (!ranges.is_empty()).then_some((layer.reference, ranges))
         };
-        layers.iter().filter_map(list_layer_blocks).collect()
+        let list_database_blocks = |layers: &[Arc<Layer>]| {
+            let blocks = Vec::from_iter(layers.iter().filter_map(list_layer_blocks));
+            let group = Some(&layers[0].group).filter(|_| !blocks.is_empty())?;
+            Some((group.database_id?, group.predict_interval(self.get_time()), blocks))
+        };
+        let databases = layers.chunk_by(|left, right| Arc::ptr_eq(&left.group, &right.group));
+        databases.filter_map(list_database_blocks).collect()
     }
 
-    /// Opens the first `max_bytes` of `list`, which is of another node's shard.
+    /// Opens the first `max_bytes` of `list`, which is of another node's shard. It leaves out the databases that
+    /// the cache would evict again, which are more for a standby than for the receiver of a move.
     pub fn open_working_set(
         self: &Arc<Self>,
         shard: ShardId,
         list: BlockList,
+        is_standby: bool,
         max_bytes: u64,
     ) -> WorkingSet {
-        let packs = PackSet::new(shard, self.clone());
-        let blocks = list.into_iter().flat_map(|(reference, ranges)| {
-            let layer = packs.open_layer(reference);
-            let indexes = ranges.into_iter().flatten();
-            (indexes.take_while(move |index| *index < get_block_count(&reference)))
-                .map(move |index| Block { layer: layer.clone(), index })
+        let (packs, now) = (PackSet::new(shard, self.clone()), self.get_time());
+        let blocks = list.into_iter().flat_map(|(database_id, interval, layers)| {
+            let blocks = layers.into_iter().flat_map(|(reference, ranges)| {
+                let layer = packs.open_layer(reference, Some(database_id));
+                let indexes = ranges.into_iter().flatten();
+                (indexes.take_while(move |index| *index < get_block_count(&reference)))
+                    .map(move |index| Block { layer: layer.clone(), index })
+            });
+            let blocks = Vec::from_iter(blocks);
+            let size = blocks.iter().map(|block| block.get_length() as u64).sum();
+            let group = self.eviction_groups.open_group(Some(database_id), now);
+            group.set_owner_interval(interval, is_standby, now);
+            if self.disk_cache.has_room_for(&group, size, now) { blocks } else { Vec::new() }
         });
         WorkingSet::new(blocks, max_bytes)
     }
@@ -90,7 +106,7 @@ impl PageStore {
 
     /// Returns the size above which a prefetch would evict its own blocks, or those in use.
     pub fn get_max_prefetch_bytes(&self) -> u64 {
-        self.disk_blocks.capacity() / 2
+        self.disk_cache.capacity_bytes / 2
     }
 }
 

@@ -139,7 +139,10 @@ impl ShardContents {
                 | Change::Undelete { settings, page_size, page_count, layers, .. },
                 None,
             ) => {
-                let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
+                let opened_layers = layers
+                    .iter()
+                    .map(|layer| packs.open_layer(*layer, Some(database_id)))
+                    .collect();
                 packs.retain_until_checkpoint(&layers, sequence);
                 totals.usage.raise_to(self.usage.get_totals(database_id).unwrap_or_default());
                 let metadata = DatabaseMetadata {
@@ -203,7 +206,10 @@ impl ShardContents {
                 Some(database),
             ) => {
                 pack_sizes.into_iter().for_each(|(id, size)| packs.register_pack(id, size));
-                let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
+                let opened_layers = layers
+                    .iter()
+                    .map(|layer| packs.open_layer(*layer, Some(database_id)))
+                    .collect();
                 packs.retain_until_checkpoint(&layers, sequence);
                 self.last_replacement = sequence;
                 let page_size = database.stored.page_size;

@@ -69,7 +69,8 @@ impl Database {
 
     pub fn from_entry(packs: &PackSet, budget: &Arc<WriteBudget>, entry: &DatabaseEntry) -> Self {
         let DatabaseEntry { metadata, transaction_id, page_size, page_count, .. } = *entry;
-        let layers = entry.layers.iter().map(|layer| packs.open_layer(*layer)).collect();
+        let layers =
+            entry.layers.iter().map(|layer| packs.open_layer(*layer, Some(metadata.id))).collect();
         let version = Version::new(metadata.id, transaction_id, page_size, page_count, layers);
         Self::new(metadata, version, budget.create_account())
     }

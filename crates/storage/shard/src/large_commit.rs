@@ -100,7 +100,7 @@ impl Shard {
         let base = self.get_latest_version(name, database_id)?.get_summary();
         assert_eq!(base.transaction_id, base_transaction_id, "{name} had two writers");
         let transaction_id = base_transaction_id + 1;
-        let layers = list_layers(&base);
+        let layers = self.packs.assign_layers(&list_layers(&base), database_id);
         let pack_sizes = BTreeMap::from_iter(
             layers.iter().map(|layer| (layer.reference.pack, layer.get_pack_size())),
         );

@@ -87,7 +87,7 @@ impl LoadedCatalog {
     pub fn new(packs: &PackSet, catalog: &Catalog) -> Self {
         let open_block = |reference: &CatalogBlockRef| Block {
             reference: reference.clone(),
-            extent: packs.open_layer(reference.get_extent()),
+            extent: packs.open_layer(reference.get_extent(), None),
         };
         Self {
             blocks: catalog.blocks.iter().map(open_block).collect(),

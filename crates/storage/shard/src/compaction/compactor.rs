@@ -39,6 +39,8 @@ pub(super) struct LayerStatistics {
     pub database_count: u64,
     pub layer_count: u64,
     pub region_count: u64,
+    /// The size of all layers and catalog blocks, also of the databases that are not loaded.
+    pub live_bytes: u64,
     /// The output of the merges that are due.
     pub required_bytes: u64,
     pub optional_bytes: u64,
@@ -142,6 +144,11 @@ impl Compactor {
             &mut totals.database_count,
             old.database_count,
             new.database_count,
+        ));
+        metrics::gauge!("flotilla_stored_page_bytes").set(update(
+            &mut totals.live_bytes,
+            old.live_bytes,
+            new.live_bytes,
         ));
         metrics::gauge!("flotilla_layers").set(update(
             &mut totals.layer_count,

@@ -232,7 +232,7 @@ impl Shard {
                 self.write_batch(batch, input_bytes).await;
                 if is_last
                     && sparse_packs.is_empty()
-                    && input_bytes < plan.live_bytes / PUBLICATION_DIVISOR
+                    && input_bytes < plan.statistics.live_bytes / PUBLICATION_DIVISOR
                     && self.compaction.state.lock().lagging_databases.is_empty()
                 {
                     return self.defer_publication();

@@ -49,8 +49,6 @@ pub(super) struct Plan {
     /// In the order of their execution.
     pub merges: Vec<PlannedMerge>,
     pub statistics: LayerStatistics,
-    /// The size of all layers and catalog blocks.
-    pub live_bytes: u64,
     /// The packs to empty.
     pub sparse_packs: BTreeSet<PackId>,
 }
@@ -110,7 +108,7 @@ impl Plan {
         mut purged_packs: BTreeSet<PackId>,
     ) {
         let mut packs = measure_packs(manifest);
-        self.live_bytes = packs.values().map(|usage| usage.live_bytes).sum();
+        self.statistics.live_bytes = packs.values().map(|usage| usage.live_bytes).sum();
         for layer in self.merges.iter().flat_map(|planned| &planned.merge.layers) {
             packs.entry(layer.reference.pack).and_modify(|usage| {
                 usage.live_bytes = usage.live_bytes.saturating_sub(layer.reference.length.into());
@@ -120,7 +118,7 @@ impl Plan {
         purged_packs.retain(|id| packs.contains_key(id));
         self.sparse_packs = match previous_packs.iter().any(|id| packs.contains_key(id)) {
             true => previous_packs.clone(),
-            false => &choose_sparse_packs(packs, self.live_bytes) | &purged_packs,
+            false => &choose_sparse_packs(packs, self.statistics.live_bytes) | &purged_packs,
         };
     }
 
