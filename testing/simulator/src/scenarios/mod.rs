@@ -356,6 +356,8 @@ pub enum Scenario {
     MergesAboveDamage,
     /// Updates of more data than the caches hold, and then deletions.
     AgedLoad,
+    /// A drifting active set on almost three times the disk cache.
+    DriftOnFullCache,
     /// 1,500 updates queue for one database that exceeds the caches.
     QueueOfColdUpdates,
     /// A database is overwritten while its merges cannot download.
@@ -931,6 +933,7 @@ impl Scenario {
             Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,
             Self::AgedLoad => limited_links::run_aged_load().await,
+            Self::DriftOnFullCache => limited_links::run_drifting_load_on_full_cache().await,
             Self::QueueOfColdUpdates => limited_links::run_queue_of_cold_updates().await,
             Self::WritesAheadOfMerges => compaction::run_writes_ahead_of_merges().await,
             Self::ScanOfScatteredPages => compaction::run_scan_of_scattered_pages().await,

@@ -103,6 +103,11 @@ fn compaction_keeps_up_beside_cache_misses() {
 }
 
 #[test]
+fn active_databases_stay_in_a_full_cache() {
+    assert_seeds_pass(Scenario::DriftOnFullCache, 1);
+}
+
+#[test]
 fn long_queue_of_cold_updates_fetches_side_by_side() {
     assert_seeds_pass(Scenario::QueueOfColdUpdates, 2);
 }

@@ -3,6 +3,7 @@
 mod aging;
 mod dataset;
 mod fault_sequence;
+mod full_cache;
 mod load;
 pub mod takeover_times;
 
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 pub use self::aging::{run_aged_load, run_queue_of_cold_updates};
 pub use self::fault_sequence::run_fault_sequence;
+pub use self::full_cache::run_drifting_load_on_full_cache;
 use self::load::{CLIENT_TIMEOUT, LoadConfig, SLOW_COMMIT_TIME, run_under_load};
 use super::script::{require_duration, wait_for_condition};
 use crate::cluster::Cluster;
