@@ -31,10 +31,13 @@ impl Execution {
             let count_us = |start: Duration, end: Duration| end.saturating_sub(start).as_micros();
             let waits = self.page_waits.get_times();
             let owner_time = end_time.saturating_sub(self.arrival_time);
+            let database = self.shard.find_database(&self.request.database);
+            let layers = database.iter().flat_map(|(view, _)| view.version.layers.iter());
             tracing::trace!(
                 target: TARGET,
                 body_bytes,
                 database = %self.request.database,
+                stored_bytes = layers.map(|layer| u64::from(layer.reference.length)).sum::<u64>(),
                 pages_us = waits.page_time.as_micros(),
                 lock_us = waits.lock_time.as_micros(),
                 execution_us = count_us(waits.page_time + waits.lock_time, owner_time),
