@@ -18,7 +18,9 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
 use super::*;
-use crate::{CacheConfig, PackSet};
+use crate::blocks::Block;
+use crate::cache::PackPosition;
+use crate::{CacheConfig, Layer, PackSet};
 
 const SLOT_COUNT: u32 = 48;
 const MAX_BYTES: u64 = SLOT_COUNT as u64 * SLOT_BYTES as u64;
@@ -74,21 +76,31 @@ fn create_position(pack: u8, offset: u32) -> PackPosition {
     (PackId { epoch: Epoch(1), id: pack.into() }, offset)
 }
 
+fn create_reference((pack, offset): PackPosition) -> LayerRef {
+    let (region, index_length, index_hash, page_count) = Default::default();
+    LayerRef { region, pack, offset, length: 40_000, index_length, index_hash, page_count }
+}
+
+fn create_block((position, index): BlockKey) -> Block {
+    Block { layer: Layer::open_detached(create_reference(position)), index }
+}
+
 /// Each write is a pack, which is also the value of the block's bytes, and a length. Many overfill the cache.
 fn generate_writes() -> impl Strategy<Value = Vec<(u8, usize)>> {
     vec((1..64u8, 1..=BLOCK_BYTES), 1..80)
 }
 
-fn list_slots(page_store: &PageStore) -> BTreeMap<PackPosition, Box<[u32]>> {
-    page_store.disk_blocks.iter().map(|(position, block)| (position, block.slots.clone())).collect()
+fn list_slots(page_store: &PageStore) -> BTreeMap<BlockKey, Box<[u32]>> {
+    let blocks = page_store.disk_cache.list_blocks().into_iter();
+    blocks.map(|(key, block)| (key, block.disk_block.slots.clone())).collect()
 }
 
-fn save_cache(writes: &[(u8, usize)]) -> (Arc<File>, BTreeMap<PackPosition, Box<[u32]>>) {
+fn save_cache(writes: &[(u8, usize)]) -> (Arc<File>, BTreeMap<BlockKey, Box<[u32]>>) {
     let file = Arc::new(tempfile::tempfile().unwrap());
     let page_store = open_page_store(&file, MAX_BYTES);
-    page_store.write_to_disk(
-        writes.iter().map(|&(pack, length)| (create_position(pack, 0), vec![pack; length].into())),
-    );
+    page_store.write_to_disk(writes.iter().map(|&(pack, length)| {
+        (create_block((create_position(pack, 0), 0)), vec![pack; length].into())
+    }));
     page_store.save_disk_index().unwrap();
     (file, list_slots(&page_store))
 }
@@ -115,9 +127,9 @@ proptest! {
         prop_assert_eq!(list_slots(&page_store), expected);
         assert_each_slot_is_used_or_free(&page_store);
         let lengths = BTreeMap::from_iter(writes);
-        for ((pack, _), block) in page_store.disk_blocks.iter() {
+        for (((pack, _), _), block) in page_store.disk_cache.list_blocks() {
             let mut bytes = vec![0; lengths[&(pack.id as u8)]];
-            block.read(&mut bytes, 0).unwrap();
+            block.disk_block.read(&mut bytes, 0).unwrap();
             prop_assert!(bytes == vec![pack.id as u8; bytes.len()], "wrong bytes for {:?}", pack);
         }
         // The incarnation after a fence.
@@ -149,15 +161,15 @@ proptest! {
         blocks in vec((0..4u8, vec(prop_oneof![20 => 0..=SLOT_COUNT, 1 => any::<u32>()], 0..4)), 0..6),
     ) {
         let index: DiskIndex =
-            blocks.into_iter().map(|(pack, slots)| (create_position(pack, 0), slots.into())).collect();
+            blocks.into_iter().map(|(pack, slots)| ((create_position(pack, 0), 0), slots.into())).collect();
         let (file, bytes) = (save_cache(&[]).0, postcard::to_vec(&index).unwrap());
         let header = [hash_layout(MAX_BYTES), MAX_BYTES, bytes.len() as u64, xxh3_64(&bytes)];
         file.write_at(header.map(u64::to_le_bytes).as_flattened(), 0).unwrap();
         file.write_at(&bytes, MAX_BYTES).unwrap();
         let page_store = open_page_store(&file, MAX_BYTES);
-        for (_, block) in page_store.disk_blocks.iter() {
-            let is_complete = block.get_size() >= BLOCK_BYTES as u64;
-            prop_assert_eq!(block.read(&mut [0; BLOCK_BYTES], 0).is_ok(), is_complete);
+        for (_, block) in page_store.disk_cache.list_blocks() {
+            let is_complete = block.disk_block.get_size() >= BLOCK_BYTES as u64;
+            prop_assert_eq!(block.disk_block.read(&mut [0; BLOCK_BYTES], 0).is_ok(), is_complete);
         }
         assert_each_slot_is_used_or_free(&page_store);
     }
@@ -174,14 +186,12 @@ fn another_cache_size_yields_an_empty_cache() {
 #[test]
 fn only_blocks_of_open_layers_outlast_the_retention_time() {
     let page_store = open_page_store(&save_cache(&[]).0, MAX_BYTES);
-    let positions = [(2, 100), (2, 32_868), (2, 99), (2, 40_100), (1, 100), (3, 100)]
-        .map(|(pack, offset)| create_position(pack, offset));
-    page_store.write_to_disk(positions.map(|position| (position, Bytes::from_static(&[1]))));
-    let ((pack, offset), length) = (positions[0], 40_000);
-    let (region, index_length, index_hash, page_count) = Default::default();
-    let reference = LayerRef { region, pack, offset, length, index_length, index_hash, page_count };
-    let _layer = PackSet::new(ShardId(0), page_store.clone()).open_layer(reference);
+    let keys = [(2, 100, 0), (2, 100, 1), (2, 99, 0), (2, 40_100, 0), (1, 100, 0), (3, 100, 0)]
+        .map(|(pack, offset, index)| (create_position(pack, offset), index));
+    page_store.write_to_disk(keys.map(|key| (create_block(key), Bytes::from_static(&[1]))));
+    let packs = PackSet::new(ShardId(0), page_store.clone());
+    let _layer = packs.open_layer(create_reference(keys[0].0), None);
     page_store.evict_blocks_of_closed_layers();
-    let kept_positions = BTreeSet::from_iter(list_slots(&page_store).into_keys());
-    assert_eq!(kept_positions, [positions[0], positions[1]].into());
+    let kept_keys = BTreeSet::from_iter(list_slots(&page_store).into_keys());
+    assert_eq!(kept_keys, [keys[0], keys[1]].into());
 }
