@@ -13,7 +13,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
-use crate::disk::Disk;
+use crate::disk::{Disk, SLOT_BYTES};
 use crate::disk_cache::DiskCache;
 use crate::disk_writes::UnwrittenBlock;
 use crate::eviction_group::EvictionGroups;
@@ -121,8 +121,8 @@ impl PageStore {
     pub fn new(store: Store, device: Arc<dyn CacheDevice>, config: CacheConfig) -> Arc<Self> {
         let decoded_bytes = config.memory_bytes / 8 * DECODED_EIGHTHS;
         let fetched_bytes = (config.memory_bytes / 4).max(MIN_FETCHED_BYTES);
-        // A block is written before its insertion evicts another.
-        let reserve_bytes = (config.disk_bytes / 32).max(BLOCK_BYTES as u64);
+        // A block is written before its insertion evicts another, and the file begins with a header.
+        let reserve_bytes = (config.disk_bytes / 32).max((BLOCK_BYTES + SLOT_BYTES) as u64);
         let page_store = Arc::new(Self {
             store,
             pages: create_cache(decoded_bytes, 4096, |(_, page)| page.len() as u64),

@@ -92,6 +92,12 @@ impl DiskCache {
         self.capacity_bytes / PROTECTION_DIVISOR / 2
     }
 
+    /// Returns whether a standby should keep a copy of `group`, which has `byte_count` now, up to date.
+    pub fn is_worth_updating(&self, group: &EvictionGroup, byte_count: u64, now: Duration) -> bool {
+        2 * group.get_cached_bytes() >= byte_count
+            && group.compute_retention_cost(byte_count, now) < *self.max_cost.lock()
+    }
+
     /// Returns whether `group` would stay cached with a size of `byte_count`.
     pub fn has_room_for(&self, group: &EvictionGroup, byte_count: u64, now: Duration) -> bool {
         byte_count <= group.get_cached_bytes() + self.get_free_bytes()
@@ -248,3 +254,6 @@ impl DiskCache {
         true
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -86,7 +86,9 @@ impl PageStore {
             let size = blocks.iter().map(|block| block.get_length() as u64).sum();
             let group = self.eviction_groups.open_group(Some(database_id), now);
             group.set_owner_interval(interval, is_standby, now);
-            if self.disk_cache.has_room_for(&group, size, now) { blocks } else { Vec::new() }
+            let is_kept = self.disk_cache.has_room_for(&group, size, now)
+                || self.disk_cache.is_worth_updating(&group, size, now);
+            if is_kept { blocks } else { Vec::new() }
         });
         WorkingSet::new(blocks, max_bytes)
     }
