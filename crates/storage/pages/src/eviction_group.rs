@@ -38,6 +38,8 @@ struct RequestTimes {
     last_time: Duration,
     has_request: bool,
     mean_interval: Option<Duration>,
+    /// Whether `last_time` is that of a scan's miss, which further reads follow at once.
+    is_scanned: bool,
     /// While this node is the standby: the owner's `predict_interval`.
     owner_interval: Option<Duration>,
 }
@@ -54,12 +56,14 @@ impl RequestTimes {
             None => self.has_request.then_some(interval),
         };
         (self.last_time, self.has_request, self.owner_interval) = (now, true, None);
+        self.is_scanned = false;
     }
 
     /// The longer a database has been idle, the longer it is likely to stay so.
     fn predict_interval(&self, now: Duration) -> Duration {
         match self.owner_interval {
             Some(interval) => interval.saturating_mul(STANDBY_INTERVAL_FACTOR),
+            None if self.is_scanned => now.saturating_sub(self.last_time),
             None => self.mean_interval.unwrap_or_default() + now.saturating_sub(self.last_time),
         }
     }
@@ -68,6 +72,11 @@ impl RequestTimes {
 impl EvictionGroup {
     pub fn record_request(&self, now: Duration) {
         self.requests.lock().record_request(now);
+    }
+
+    pub fn record_scan(&self, now: Duration) {
+        let mut requests = self.requests.lock();
+        (requests.last_time, requests.is_scanned) = (now, true);
     }
 
     /// Returns whether it has had two requests, so that `predict_interval` has a basis.

@@ -13,7 +13,7 @@ use crate::cache::PackPosition;
 use crate::eviction_group::RetentionCost;
 use crate::layer::get_region_layers;
 use crate::prefetch::count_layer_bytes;
-use crate::{Layer, Layers, PageStore, Version};
+use crate::{Layer, Layers, PageStore, VersionSummary};
 
 /// A point query by an index misses less often, so it causes no load. A transaction that has this many
 /// misses by itself is a scan, whose client awaits the load.
@@ -26,6 +26,8 @@ const MAX_BLOCKS_PER_MISS: usize = 512;
 const SERIES_TIMEOUT: Duration = Duration::from_secs(1);
 /// An active database has a request for each 4 MB within 100 s.
 const MAX_ACTIVE_COST: RetentionCost = 400e6;
+/// A scan may displace other databases from up to this fraction of a full cache.
+const SCAN_DIVISOR: u64 = 8;
 /// After this many blocks, the order is computed again from the latest miss.
 const BLOCKS_PER_ROUND: usize = 1536;
 
@@ -81,14 +83,16 @@ pub(crate) struct MissHistory {
 }
 
 impl MissHistory {
-    /// Each miss of a database that `is_active` earns blocks.
+    /// Each miss of a database that `is_active` earns the most blocks.
     fn record_miss(&mut self, now: Duration, region: u32, is_active: bool) {
         let is_continued = now.saturating_sub(self.last_miss_time) <= SERIES_TIMEOUT;
         self.miss_count = if is_continued { self.miss_count + 1 } else { 1 };
         (self.last_miss_time, self.last_region) = (now, region);
-        let excess_count =
-            self.miss_count.saturating_sub(if is_active { 0 } else { MIN_MISS_COUNT });
-        self.remaining_block_count += (excess_count * BLOCK_COUNT_STEP).min(MAX_BLOCKS_PER_MISS);
+        let excess_count = self.miss_count.saturating_sub(MIN_MISS_COUNT);
+        self.remaining_block_count += match is_active {
+            true => MAX_BLOCKS_PER_MISS,
+            false => (excess_count * BLOCK_COUNT_STEP).min(MAX_BLOCKS_PER_MISS),
+        };
     }
 
     /// Returns the class of a round of `block_count` blocks, or `None` if its loader ends.
@@ -109,18 +113,30 @@ impl MissHistory {
 }
 
 impl PageStore {
-    /// A database that fits in the cache is loaded whole. Of a larger one, only a window ahead of a sequential
+    /// A database that the cache would keep is loaded whole. Of any other, only a window ahead of a sequential
     /// reader is, since its other blocks would be evicted unread.
-    pub(crate) fn record_miss(self: &Arc<Self>, version: &Version, misses: TransactionMisses) {
+    pub(crate) fn record_miss(
+        self: &Arc<Self>,
+        version: &VersionSummary,
+        misses: TransactionMisses,
+    ) {
+        let Some(group) = version.layers.first().map(|layer| &layer.group) else { return };
+        let (Some(database_id), now) = (group.database_id, self.get_time()) else { return };
+        let is_active = group.has_request_rate()
+            && group.compute_retention_cost(version.get_size(), now) <= MAX_ACTIVE_COST;
+        if misses.is_scan() && version.get_size() <= self.disk_cache.capacity_bytes / SCAN_DIVISOR {
+            group.record_scan(now);
+        }
         let is_whole = self.is_loaded_whole(version);
-        let is_active = is_whole && self.is_active(version);
         if !is_whole && misses.sequential_count < MIN_SEQUENTIAL_COUNT {
             return;
         }
-        let shared_history = self.miss_histories.get(&version.database_id).unwrap_or_default();
-        self.miss_histories.insert(version.database_id, shared_history.clone());
+        // The first commits after a takeover need the link more.
+        let is_active = is_active && is_whole && !self.store.is_takeover_window_full();
+        let shared_history = self.miss_histories.get(&database_id).unwrap_or_default();
+        self.miss_histories.insert(database_id, shared_history.clone());
         let mut history = shared_history.lock();
-        history.record_miss(self.get_time(), misses.last_region, is_active);
+        history.record_miss(now, misses.last_region, is_active);
         history.is_descending = misses.is_descending;
         // On a slow store, every miss is far beyond the usual latency, and a paced load would leave many.
         history.is_awaited |= misses.is_scan() || is_active && !self.store.is_fast();
@@ -163,21 +179,12 @@ impl PageStore {
         }
     }
 
-    pub(crate) fn is_loaded_whole(&self, version: &Version) -> bool {
+    pub(crate) fn is_loaded_whole(&self, version: &VersionSummary) -> bool {
         let size = count_layer_bytes(&version.layers) as u64;
         version.get_size() <= self.get_max_prefetch_bytes()
             && (version.layers.first()).is_some_and(|layer| {
                 self.disk_cache.has_room_for(&layer.group, size, self.get_time())
             })
-    }
-
-    /// Returns whether the requests of the database are frequent enough to pay for its download.
-    fn is_active(&self, version: &Version) -> bool {
-        version.layers.first().is_some_and(|layer| {
-            layer.group.has_request_rate()
-                && layer.group.compute_retention_cost(version.get_size(), self.get_time())
-                    <= MAX_ACTIVE_COST
-        })
     }
 
     fn get_window_bytes(&self) -> u64 {

@@ -18,7 +18,7 @@ use crate::fetches::{MAX_BLOCKS_PER_REQUEST, split_into_requests};
 use crate::layer::get_region_layers;
 use crate::loader::TransactionMisses;
 use crate::scan::ScanHistory;
-use crate::{Layer, Layers, PageStore, Version, VersionSummary};
+use crate::{Layer, PageStore, Version, VersionSummary};
 
 /// A database whose layers are within this size is fetched whole, in one round trip.
 pub(crate) const WHOLE_FETCH_BYTES: usize = 1536 << 10;
@@ -108,13 +108,13 @@ impl PageStore {
         find_new_count()?;
         let _lock = layer.load_lock.lock().await;
         let eviction_count = find_new_count()?;
-        let guard = Box::pin(self.fetch_initial_blocks(&version.layers)).await;
+        let guard = Box::pin(self.fetch_initial_blocks(version)).await;
         layer.loaded_eviction_count.store(eviction_count, Ordering::Relaxed);
         guard
     }
 
-    async fn fetch_initial_blocks(self: &Arc<Self>, layers: &Layers) -> Option<LoadGuard> {
-        let layers = get_region_layers(layers, 0);
+    async fn fetch_initial_blocks(self: &Arc<Self>, version: &VersionSummary) -> Option<LoadGuard> {
+        let layers = get_region_layers(&version.layers, 0);
         // Each snapshot causes a call, so those of a large database check only the blocks with its indexes.
         let is_small = count_layer_bytes(layers) <= WHOLE_FETCH_BYTES;
         let first_blocks = layers.iter().map(|layer| Block { layer: layer.clone(), index: 0 });
@@ -139,6 +139,7 @@ impl PageStore {
             blocks.clear();
         } else {
             blocks.retain(|block| block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0]));
+            self.record_miss(version, TransactionMisses::default());
         }
         // A read of the page reports any error.
         let fetches = self.fetch_blocks(blocks, Awaited, None);
@@ -234,7 +235,7 @@ impl PageStore {
         series.record_miss(region);
         let next_region = series.predict_next_region().map_or(0, |next| next.wrapping_add(1));
         history.next_region.store(next_region, Ordering::Relaxed);
-        self.record_miss(version, *series);
+        self.record_miss(&version.get_summary(), *series);
     }
 
     /// Fetches those of `blocks` that are not cached by their turn. A fetch starts only once it has a

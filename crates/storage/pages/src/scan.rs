@@ -90,7 +90,7 @@ impl PageStore {
             misses.count += 1;
             misses.count
         };
-        if miss_count < MIN_MISS_COUNT || self.is_loaded_whole(version) {
+        if miss_count < MIN_MISS_COUNT || self.is_loaded_whole(&version.get_summary()) {
             return;
         }
         // SQLite may have the parent from an earlier transaction, such as that of the previous page of a result.
