@@ -110,6 +110,7 @@ impl Environment {
         cluster.kill_all_nodes();
         // The removal of a large cache takes seconds, and is no part of a start.
         cluster.get_nodes().iter().try_for_each(|node| node.delete_cache())?;
+        cluster.get_nodes().iter().for_each(|node| *node.disk_cache_bytes.lock() = None);
         let start = std::time::Instant::now();
         cluster.start_stopped_nodes(CacheState::Kept).await?;
         cluster.wait_until_healthy().await?;
@@ -144,6 +145,7 @@ fn build_cluster_config(options: &ClusterOptions, node_count: u16) -> Result<Clu
     };
     Ok(ClusterConfig {
         node_flags: options.node_flags.iter().filter(|flag| !flag.is_empty()).cloned().collect(),
+        disk_cache_bytes: options.disk_cache.map(|size| size.as_u64()),
         store_binary: options.store_binary.as_ref().map(std::path::absolute).transpose()?,
         store_flags: build_flags(if options.three_zones { "slow" } else { &options.store_profile }),
         log_store_count: if options.three_zones { ZONE_COUNT } else { 0 },

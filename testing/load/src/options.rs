@@ -36,6 +36,9 @@ pub struct ClusterOptions {
     /// With --local: further arguments of every node, such as "--batch-interval 2ms"
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
     pub node_flags: Vec<String>,
+    /// With --local: the nodes' --disk-cache. With --verify-cold, the final check has the default one
+    #[arg(long, value_name = "SIZE", requires = "local")]
+    pub disk_cache: Option<ByteSize>,
     /// With --local: the test store's latency profile
     #[arg(long, value_name = "PROFILE", default_value = "standard")]
     pub store_profile: String,

@@ -37,6 +37,8 @@ pub struct ClusterConfig {
     pub node_count: usize,
     /// Further arguments of `flotilla node`.
     pub node_flags: Vec<String>,
+    /// The initial `Node::disk_cache_bytes`.
+    pub disk_cache_bytes: Option<u64>,
     pub node_environment: Vec<(String, String)>,
     /// The `flotilla` binary that runs the test store, if it is not `binary`.
     pub store_binary: Option<PathBuf>,
@@ -66,6 +68,7 @@ impl ClusterConfig {
             binary: binary.into(),
             node_count,
             node_flags: Vec::new(),
+            disk_cache_bytes: None,
             node_environment: Vec::new(),
             store_binary: None,
             store_flags: Vec::new(),

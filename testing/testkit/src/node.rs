@@ -36,6 +36,8 @@ pub struct Node {
     pub access_key_id: String,
     pub cache_directory: PathBuf,
     pub log_path: PathBuf,
+    /// The `--disk-cache` of the next start, unless that has the default.
+    pub disk_cache_bytes: Mutex<Option<u64>>,
     ip: Ipv4Addr,
     command: Command,
     cpu_list: Option<String>,
@@ -79,6 +81,7 @@ impl Node {
             access_key_id: store.access_key_id,
             cache_directory,
             log_path: directory.join(format!("node-{index}.log")),
+            disk_cache_bytes: config.disk_cache_bytes.into(),
             ip,
             command,
             cpu_list: config.node_cpu_lists.get(index).cloned(),
@@ -115,6 +118,7 @@ impl Node {
         }
         let mut command = copy_command(&self.command, Command::new(self.command.get_program()));
         command.args(flags);
+        command.args(self.disk_cache_bytes.lock().map(|bytes| format!("--disk-cache={bytes}")));
         let log_stores = self.log_stores.lock().clone();
         if !log_stores.is_empty() {
             command.args(["--zone", &format_zone_name(self.index)]);
