@@ -29,6 +29,9 @@ def read_totals(path: Path) -> dict[int, Totals]:
     minutes: dict[int, list[dict[str, int]]] = {}
     for line in map(json.loads, path.read_text().splitlines()):
         nodes[line["node"]] = {**nodes[line["node"]], **line["metrics"]}
+        # The first sample of each node stands for the start.
+        if len(minutes.get(0, [])) < len(nodes):
+            minutes[0] = list(nodes.values())
         minutes[int(line["time_s"] + 59.5) // 60] = list(nodes.values())
     return {minute: sum(map(Counter, values), Totals()) for minute, values in minutes.items()}
 

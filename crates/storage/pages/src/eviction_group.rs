@@ -15,7 +15,7 @@ const AVERAGING_COUNT: u32 = 8;
 /// An interval counts as at most this multiple of the mean, so a database that becomes active again has its earlier rate.
 const MAX_INTERVAL_FACTOR: u32 = 4;
 /// A standby's copy serves requests only after a takeover, so they count as this many times rarer.
-const STANDBY_INTERVAL_FACTOR: u32 = 16;
+const STANDBY_INTERVAL_FACTOR: u32 = 64;
 
 /// Bytes times seconds: what the cache spends on one hit.
 pub(crate) type RetentionCost = f64;
