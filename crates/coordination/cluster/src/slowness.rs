@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_store::MIN_PROBE_BYTES;
 use futures::future::{ready, select};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -155,7 +156,15 @@ impl HealthMonitor {
             || if self.may_have_backlog() { MAX_TIMEOUT / ROUND_COUNT } else { MIN_ROUND_DURATION };
         let is_timely =
             |delay| delay <= SLOW_FACTOR * *peer_delay.lock() && !self.has_overdue_commits();
-        let run_probe = |_| self.run_probe(COMMIT, size, MIN_TIMEOUT);
+        // A large probe would lengthen a queue that a small one shows too, and the hand-over must wait for that queue.
+        let run_probe = |_| async {
+            if !is_timely(self.log.get_upload_latencies().recent) {
+                self.run_probe(COMMIT, MIN_PROBE_BYTES, MIN_TIMEOUT)
+                    .await
+                    .filter(|d| is_timely(*d))?;
+            }
+            self.run_probe(COMMIT, size, MIN_TIMEOUT).await
+        };
         // Each side gets past one hanging probe. More at once would fill a slow link.
         let own_results = self.repeat_attempts(2, get_interval, run_probe);
         let own_success = own_results.any(|delay| ready(delay.is_some_and(is_timely)));

@@ -74,6 +74,8 @@ pub struct Batcher {
     interval: Duration,
     eager_repeat_count: u32,
     latencies: Latencies,
+    /// Of the latest upload. It shows a growing queue earlier than `latencies`.
+    pub last_latency: Duration,
     /// See `Store::get_request_spacing`.
     request_spacing: Option<Duration>,
     /// The bytes that may still be sent twice on the mere suspicion of a stall.
@@ -104,6 +106,7 @@ impl Batcher {
             interval,
             eager_repeat_count,
             latencies: Latencies::default(),
+            last_latency: Duration::ZERO,
             request_spacing: None,
             repeatable_bytes: MAX_REPEATABLE_BYTES,
             is_link_needed: false,
@@ -141,6 +144,7 @@ impl Batcher {
     fn compute_overdue_delay(&self, is_repeat_cheap: bool, batch_bytes: usize) -> Duration {
         let round_trip_count = (batch_bytes / BYTES_PER_ROUND_TRIP).max(1) as u32;
         let Latencies { p90, recent, .. } = self.latencies;
+        let recent = if self.has_queue() { recent.max(self.last_latency) } else { recent };
         match is_repeat_cheap {
             true => (p90 * 9 / 8).max(MIN_OVERDUE_DELAY),
             false => (2 * round_trip_count * recent.max(p90))

@@ -111,8 +111,8 @@ impl Log {
             self.state.lock().batcher.record_failure(&upload.lsns);
             return self.upload_signal.notify_one();
         }
-        let overdue_delay = self.record_upload(&upload);
         let latency = self.runtime.get_elapsed_time(start_time);
+        let overdue_delay = self.record_upload(&upload, latency);
         metrics::histogram!("flotilla_log_upload_seconds").record(latency);
         if latency > 4 * overdue_delay {
             metrics::counter!("flotilla_log_stalls_total").increment(1);
@@ -149,9 +149,10 @@ impl Log {
     }
 
     /// Returns the overdue delay.
-    fn record_upload(&self, upload: &Upload) -> Duration {
+    fn record_upload(&self, upload: &Upload, latency: Duration) -> Duration {
         let mut state = self.state.lock();
         let was_waiting = state.batcher.is_waiting_for_link();
+        state.batcher.last_latency = latency;
         state.locations.record_upload(&upload.parts);
         let durable_entries = state.batcher.record_upload(upload.slot, &upload.lsns);
         let durable_lsn = state.batcher.get_durable_lsn();
