@@ -217,6 +217,10 @@ impl Cluster {
         self.health_monitor.store.is_throttled()
     }
 
+    pub fn is_main_bucket_overdue(&self) -> bool {
+        self.health_monitor.is_main_bucket_overdue()
+    }
+
     /// Returns whether neither the store nor a peer answers. A stall of the store alone affects all nodes.
     pub fn is_isolated(&self) -> bool {
         self.health_monitor.is_stalled() && self.watcher.has_lost_all_peers(MAX_TIMEOUT)

@@ -129,6 +129,13 @@ impl HealthMonitor {
         })
     }
 
+    /// Returns whether a write to the main bucket is overdue, so that a claim would probably wait too.
+    pub fn is_main_bucket_overdue(&self) -> bool {
+        let start_time = self.heartbeat_times.lock().0;
+        start_time.is_some_and(|time| self.runtime.get_elapsed_time(time) >= MIN_TIMEOUT)
+            || self.checks.lock().contains_key(&(Put, Shards))
+    }
+
     /// Returns for how long `step` has been probed without a success.
     pub fn get_stall_time(&self, step: Step) -> Duration {
         let start_time = self.checks.lock().get(&step).map(|check| check.start_time);

@@ -164,6 +164,7 @@ impl Balancer {
             // A node whose commits are late may be about to be drained.
             if !self.cluster.own.is_accepting()
                 || self.cluster.is_store_throttled()
+                || self.cluster.is_main_bucket_overdue()
                 || self.cluster.is_delayed()
             {
                 continue;

@@ -14,6 +14,7 @@ use flotilla_runtime::Pool;
 use flotilla_shard::{Grant, Shard};
 use futures::future::{Either, join_all, select};
 use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 
 use super::replicas::{PREPARATION_TIMEOUT, Preparation};
 use crate::Node;
@@ -31,7 +32,7 @@ const SUSPENSION_TIME_RANGE: Range<Duration> =
     Duration::from_millis(50)..Duration::from_millis(200);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MoveReason {
     /// The move is given up if it would abort a transaction.
     Balance,
@@ -205,8 +206,7 @@ impl Node {
         // The target waits for its turn, and then replays.
         let timeout = 2 * PREPARATION_TIMEOUT;
         let log = shard.locate_records();
-        let is_shedding = reason == MoveReason::Shed;
-        let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, log, is_shedding });
+        let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, log, reason });
         let call = self.cluster.call::<Option<()>>(target, &request, Bytes::new());
         // A target that turns out to be slow would keep the shard from another one for the whole timeout.
         let call = self.runtime.run_with_timeout(timeout, call);

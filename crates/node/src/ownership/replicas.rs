@@ -10,6 +10,7 @@ use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::MoveReason;
 use crate::Node;
 
 /// Longer than any pause between the steps of a move.
@@ -25,8 +26,7 @@ pub(super) const MAX_CONCURRENT_PREPARATIONS: usize = 8;
 pub(crate) struct Preparation {
     pub shard: ShardId,
     pub log: InheritedLog,
-    /// The sender sheds its shards, and the receiver may have the same fault.
-    pub is_shedding: bool,
+    pub reason: MoveReason,
 }
 
 /// Locked while a task replays.
@@ -54,13 +54,19 @@ impl Replicas {
 impl Node {
     /// The receiving side of `prepare_target`. `None` is a refusal.
     pub(crate) async fn prepare_replica(self: &Arc<Self>, preparation: Preparation) -> Option<()> {
-        let Preparation { shard: id, log, is_shedding } = preparation;
+        let Preparation { shard: id, log, reason } = preparation;
         if id.0 >= self.shard_count || !self.cluster.own.is_accepting() {
             return None;
         }
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
         let mut stored =
             self.runtime.run_with_timeout(PREPARATION_TIMEOUT, shared.lock_owned()).await?;
+        // The sender would stop the shard, and nobody could claim it. Only a drain must stop it anyway.
+        if reason != MoveReason::Drain && self.cluster.is_main_bucket_overdue() {
+            return None;
+        }
+        // This node may have the sender's fault.
+        let is_shedding = reason == MoveReason::Shed;
         if is_shedding && stored.is_none() && !self.cluster.has_fast_link().await {
             return None;
         }
