@@ -114,8 +114,14 @@ impl Node {
         let executor = Executor::new(context.clone(), engine.clone(), &config);
         let router =
             Router::start(cluster.clone(), shards.clone(), executor.clone(), shard_count, &config);
-        let balancer =
-            Balancer::start(store, cluster.clone(), shards.clone(), shard_count, config.base_load);
+        let balancer = Balancer::start(
+            store,
+            engine.clone(),
+            cluster.clone(),
+            shards.clone(),
+            shard_count,
+            config.base_load,
+        );
         let node = Arc::new_cyclic(|this| Self {
             incarnation: context.incarnation,
             shard_count,

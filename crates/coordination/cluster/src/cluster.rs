@@ -21,7 +21,7 @@ use crate::health::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
 use crate::sealer::Sealer;
-use crate::view::{Phase, Slowness, WATCHED_MEMBER_COUNT};
+use crate::view::{MAX_ORPHAN_WEIGHT, Phase, Slowness, WATCHED_MEMBER_COUNT};
 use crate::watcher::Watcher;
 use crate::{CallError, Directory, Member, MemberProfile, encode_reply};
 
@@ -233,6 +233,17 @@ impl Cluster {
     /// Returns whether this node delays commits much more than a peer.
     pub fn is_delayed(&self) -> bool {
         self.health_monitor.is_delayed()
+    }
+
+    /// Drains this node as a slow one, because other processes have its processor.
+    pub fn drain_starved_node(&self) {
+        self.health_monitor.drain_starved_node();
+    }
+
+    /// Tells all members, which must agree on it.
+    pub fn announce_orphan_weight(&self, weight: u8) {
+        self.own.update_state(|state| state.weight_reduction = MAX_ORPHAN_WEIGHT - weight);
+        self.announcer.announce_shards(Vec::new());
     }
 
     /// Returns whether this node can take the shards of a slow one, whose cause it may share.

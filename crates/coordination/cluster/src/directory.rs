@@ -79,6 +79,7 @@ impl Directory {
         self.own.update_state(|state| {
             (state.load, state.peak_load) = (usage.load as u32, usage.peak_load as u32);
             (state.is_saturated, state.request_rate) = (usage.is_saturated, request_rate);
+            state.capacity = usage.capacity;
         });
     }
 

@@ -18,8 +18,10 @@ mod view;
 mod watcher;
 
 pub use cluster::{Cluster, ClusterServices, Received};
-pub use control::{Placement, ShardLoad, ShardRequest, Usage};
+pub use control::{
+    Capacity, Placement, ShardLoad, ShardRequest, Usage, compare_idle_cores, has_replacement,
+};
 pub use directory::Directory;
 pub use messenger::CallError;
 pub use protocol::encode_reply;
-pub use view::{Member, MemberProfile, Route, View};
+pub use view::{MAX_ORPHAN_WEIGHT, Member, MemberProfile, Route, View};

@@ -111,7 +111,9 @@ impl HealthMonitor {
             probation = if slow_time < relapse_end { next_probation } else { LONG_TIMEOUT };
             while own.is_slow() && runtime.get_elapsed_time(slow_time) < probation {
                 runtime.sleep(MAX_TIMEOUT).await;
-                if self.is_slower_than_peers().await {
+                let is_starved = own.state.lock().capacity.is_starved();
+                if is_starved && self.has_peer_with_processor() || self.is_slower_than_peers().await
+                {
                     slow_time = runtime.get_monotonic_time();
                 }
             }
@@ -132,16 +134,37 @@ impl HealthMonitor {
 
     pub async fn drain_if_slow(&self) {
         let own = &self.directory.own;
-        if self.may_drain() && self.is_slower_than_peers().await && self.may_drain() {
+        if self.may_drain()
+            && self.is_slower_than_peers().await
+            && self.may_drain()
+            && !own.is_slow()
+        {
             let is_entry = own.get_entry_delay() > self.get_peer_delay();
-            let cause = if is_entry { Slowness::Entry } else { Slowness::Store };
-            own.update_state(|state| state.slowness = Some(cause));
-            self.update_suspension();
-            // The shards' last records need the link.
-            self.store.suspend_paced_transfers(MAX_TIMEOUT);
-            tracing::warn!(?cause, delay = ?own.get_delay(), "this node is slower than its peers");
-            metrics::counter!("flotilla_capacity_reductions_total").increment(1);
+            self.drain_slow_node(if is_entry { Slowness::Entry } else { Slowness::Store });
         }
+    }
+
+    /// The kernel wakes a thread that has slept at once, so no probe shows this cause.
+    pub fn drain_starved_node(&self) {
+        if self.directory.own.is_accepting() && self.may_drain() {
+            self.drain_slow_node(Slowness::Entry);
+        }
+    }
+
+    fn has_peer_with_processor(&self) -> bool {
+        self.directory.get_view().list_usages().iter().any(|peer| peer.capacity.has_processor())
+    }
+
+    fn drain_slow_node(&self, cause: Slowness) {
+        let own = &self.directory.own;
+        own.update_state(|state| state.slowness = Some(cause));
+        self.update_suspension();
+        // The shards' last records need the link.
+        self.store.suspend_paced_transfers(MAX_TIMEOUT);
+        let delay = own.get_delay();
+        let processor_share = own.state.lock().capacity.processor_share;
+        tracing::warn!(?cause, ?delay, processor_share, "this node is slower than its peers");
+        metrics::counter!("flotilla_capacity_reductions_total").increment(1);
     }
 
     /// Returns whether the peers' timely probes are conclusive before this node has one. Concurrent callers share it.

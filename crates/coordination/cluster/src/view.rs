@@ -13,12 +13,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Usage;
 use crate::control::FailureDetector;
 use crate::messenger::Link;
+use crate::{Capacity, Usage};
 
 /// Each node watches this many responsive members that follow it on the ring.
 pub(crate) const WATCHED_MEMBER_COUNT: usize = 3;
+
+/// The weight in the division of orphans of a member that has as many idle cores as its peers.
+pub const MAX_ORPHAN_WEIGHT: u8 = 4;
 
 /// A manifest's ownership fields, as last heard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +64,9 @@ pub(crate) struct MemberState {
     pub load: u32,
     pub peak_load: u32,
     pub is_saturated: bool,
+    pub capacity: Capacity,
+    /// By how much its weight is below `MAX_ORPHAN_WEIGHT`.
+    pub weight_reduction: u8,
     /// Its check of a step is likely to end in a takeover.
     pub is_suspect: bool,
     /// It can then replace no member, and so does not count as a watcher.
@@ -139,6 +145,10 @@ impl Member {
 
     pub(crate) fn get_load(&self) -> u32 {
         self.state.lock().load
+    }
+
+    pub fn get_orphan_weight(&self) -> u8 {
+        MAX_ORPHAN_WEIGHT.saturating_sub(self.state.lock().weight_reduction).max(1)
     }
 
     pub fn is_suspected(&self) -> bool {
@@ -267,6 +277,7 @@ impl View {
                 load: state.load.into(),
                 peak_load: state.peak_load.into(),
                 is_saturated: state.is_saturated,
+                capacity: state.capacity,
             })
         };
         self.get_members().filter_map(get_usage).collect()
@@ -306,7 +317,7 @@ impl View {
         self.get_member(*self.assignments.get(&shard)?).filter(|member| member.is_accepting())
     }
 
-    /// All nodes must agree without a message. So the only inputs are the phases, which are broadcast,
+    /// All nodes must agree without a message. So the only inputs are the phases and weights, which are broadcast,
     /// and not counts and loads, of which their views differ. A shard goes to its first member by rendezvous
     /// hashing that is below its share, so few change their standby when a member or a shard is added.
     /// The members in the owner's zone may fail with it, so they get shards only if no other can.
@@ -329,9 +340,13 @@ impl View {
         if members.iter().any(is_in_other_zone) {
             members.retain(is_in_other_zone);
         }
-        let share = shards.len() as f64 / members.len() as f64;
+        let members = members.iter().map(|usage| &self.members[&usage.member]);
         let mut shares: Vec<_> =
-            members.iter().map(|usage| (&self.members[&usage.member], share)).collect();
+            members.map(|member| (member, f64::from(member.get_orphan_weight()))).collect();
+        let total_weight: f64 = shares.iter().map(|(_, weight)| weight).sum();
+        shares
+            .iter_mut()
+            .for_each(|(_, share)| *share = *share * shards.len() as f64 / total_weight);
         let choose_successor = |shard: &ShardId| {
             let (member, share) = shares.iter_mut().max_by_key(|(member, share)| {
                 (*share >= 1.0, *share > 0.0, member.compute_score(shard.0.into()))

@@ -3,13 +3,16 @@
 //! A node that has too little asks others for shards. One that has too much only sends its figures to
 //! such a node. So each move is decided from the exact figures of both sides, without a coordinator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_cluster::{Cluster, Member, Placement, ShardLoad, ShardRequest, Usage};
+use flotilla_cluster::{
+    Cluster, Member, Placement, ShardLoad, ShardRequest, Usage, compare_idle_cores, has_replacement,
+};
+use flotilla_engine::Engine;
 use flotilla_format::{IncarnationId, ShardId};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::OwnedShards;
@@ -18,6 +21,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::ShardMover;
+use super::capacity::{CapacityMeter, LIMIT_RETENTION, Sample};
 use super::loads::LoadMeter;
 use super::moves::MoveReason;
 use crate::protocol::PeerRequest;
@@ -41,6 +45,9 @@ pub(crate) struct Balancer {
     shard_count: u32,
     base_load: u32,
     loads: Mutex<LoadMeter>,
+    capacity: Mutex<CapacityMeter>,
+    /// When this node took each as relief. A shard that overloads any owner must not move on and on.
+    relief_times: Mutex<BTreeMap<ShardId, Duration>>,
     /// The shards that this node has selected for a receiver.
     leaving_shards: Mutex<BTreeSet<ShardId>>,
     /// Those whose last move has failed, as with an open transaction. Others are tried first.
@@ -54,6 +61,7 @@ pub(crate) struct Balancer {
 impl Balancer {
     pub fn start(
         store: Store,
+        engine: Arc<Engine>,
         cluster: Arc<Cluster>,
         shards: Arc<OwnedShards>,
         shard_count: u32,
@@ -67,17 +75,19 @@ impl Balancer {
             shard_count,
             base_load,
             loads,
+            capacity: Mutex::default(),
+            relief_times: Mutex::default(),
             leaving_shards,
             failed_shards,
             saturation_time: Mutex::default(),
             is_filling: AtomicBool::new(false),
         });
-        balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads(store));
+        balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads(store, engine));
         balancer.runtime.spawn(Pool::Background, balancer.clone().balance_shards());
         balancer
     }
 
-    async fn measure_loads(self: Arc<Self>, store: Store) {
+    async fn measure_loads(self: Arc<Self>, store: Store, engine: Arc<Engine>) {
         loop {
             let start_time = self.runtime.get_monotonic_time();
             self.runtime.sleep(ROUND_INTERVAL).await;
@@ -85,10 +95,41 @@ impl Balancer {
             let works = shards.iter().map(|shard| (shard.id, shard.activity.take_work()));
             let interval = self.runtime.get_elapsed_time(start_time);
             let is_delayed = self.cluster.is_delayed();
-            self.loads.lock().record_work(works, interval);
+            let offered_load = self.loads.lock().record_work(works, interval);
             self.loads.lock().record_pressure(store.is_backlog_awaited(), is_delayed, interval);
+            if let Some(times) = self.runtime.read_processor_times() {
+                let has_new_shard = shards.iter().any(|shard| shard.claim_time >= start_time);
+                let saturation = engine.get_saturation();
+                self.record_capacity(Sample {
+                    interval,
+                    times,
+                    saturation,
+                    offered_load,
+                    has_new_shard,
+                });
+            }
             self.publish_load();
         }
+    }
+
+    fn record_capacity(&self, sample: Sample) {
+        let interval = sample.interval;
+        self.capacity.lock().record_sample(sample);
+        let own = self.compute_usage(&self.list_shard_loads());
+        let mut peers = self.cluster.get_view().list_usages();
+        peers.retain(|peer| peer.member != own.member);
+        let (mut meter, weight) = (self.capacity.lock(), self.cluster.own.get_orphan_weight());
+        let idle_ratio = compare_idle_cores(&own.capacity, &peers);
+        if let Some(weight) = meter.update_weight(weight, idle_ratio, interval) {
+            tracing::info!(weight, idle_ratio, "this node's share of orphans has changed");
+            self.cluster.announce_orphan_weight(weight);
+        }
+        // Otherwise it is overloaded, and keeps what the peers have no capacity for.
+        if meter.is_starved() && has_replacement(&own, peers) {
+            self.cluster.drain_starved_node();
+        }
+        metrics::gauge!("flotilla_processor_share").set(own.capacity.processor_share);
+        metrics::gauge!("flotilla_idle_cores").set(own.capacity.idle_cores);
     }
 
     fn publish_load(&self) {
@@ -105,12 +146,14 @@ impl Balancer {
 
     pub(super) fn compute_usage(&self, shards: &[ShardLoad]) -> Usage {
         let loads = shards.iter().map(|(_, load)| *load);
+        let capacity = self.capacity.lock().get_capacity();
         Usage {
             member: self.cluster.own.incarnation,
             shard_count: shards.len() as u32,
             load: loads.clone().fold(0.0, |sum, load| sum + load),
             peak_load: loads.fold(0.0, f64::max),
             is_saturated: self.loads.lock().is_saturated(),
+            capacity,
         }
     }
 
@@ -125,7 +168,7 @@ impl Balancer {
     pub(super) fn create_placement_among(&self, usages: Vec<Usage>) -> Placement {
         let (now, mut saturation_time) =
             (self.runtime.get_monotonic_time(), self.saturation_time.lock());
-        if usages.iter().any(|usage| usage.is_saturated) {
+        if usages.iter().any(|usage| usage.is_saturated || usage.capacity.is_overloaded) {
             *saturation_time = Some(now);
         }
         let mut placement = Placement::new(usages, self.shard_count, self.base_load);
@@ -193,12 +236,16 @@ impl Balancer {
 
     /// Returns `None` if no shard has moved.
     async fn request_shards(&self, donor: IncarnationId, request: ShardRequest) -> Option<()> {
+        let is_relief = request.is_relief;
         let (donor, request) =
             (self.cluster.get_member(donor)?, PeerRequest::RequestShards(request));
         let call = self.cluster.call::<Vec<ShardLoad>>(&donor, &request, Bytes::new());
         let (shards, _) = self.runtime.run_with_timeout(REQUEST_TIMEOUT, call).await?.ok()?;
         for &(shard, load) in &shards {
             self.loads.lock().set_load(shard, load);
+            if is_relief {
+                self.relief_times.lock().insert(shard, self.runtime.get_monotonic_time());
+            }
         }
         self.publish_load();
         self.cluster.exchange_announcements(&donor).await;
@@ -214,13 +261,8 @@ impl Balancer {
         let Some(receiver) = self.cluster.get_member(request.receiver.member) else {
             return Vec::new();
         };
-        let mut shards = self.select_leaving_shards(&request, &receiver);
+        let (mut shards, reason) = self.select_leaving_shards(&request, &receiver);
         let moves = shards.iter().map(|(shard, _)| (*shard, Some(receiver.clone()))).collect();
-        let reason = if self.loads.lock().has_waiting_writes() {
-            MoveReason::Relief
-        } else {
-            MoveReason::Balance
-        };
         let moved_shards: BTreeSet<_> =
             mover.move_shards(moves, reason).await.into_iter().collect();
         shards.retain(|(shard, _)| {
@@ -231,33 +273,57 @@ impl Balancer {
             }
             has_moved
         });
+        self.capacity.lock().is_limited |= reason == MoveReason::Overload && !shards.is_empty();
         self.publish_load();
         shards
     }
 
-    fn select_leaving_shards(&self, request: &ShardRequest, receiver: &Member) -> Vec<ShardLoad> {
+    fn select_leaving_shards(
+        &self,
+        request: &ShardRequest,
+        receiver: &Member,
+    ) -> (Vec<ShardLoad>, MoveReason) {
         let mut leaving_shards = self.leaving_shards.lock();
         let mut shards = self.list_shard_loads();
         shards.retain(|(shard, _)| !leaving_shards.contains(shard));
         let own = self.compute_usage(&shards);
         let placement = self.create_placement(&[own, request.receiver]);
+        let reason = if request.is_relief && own.capacity.is_overloaded {
+            let mut times = self.relief_times.lock();
+            times.retain(|_, time| self.runtime.get_elapsed_time(*time) < LIMIT_RETENTION);
+            shards.retain(|(shard, _)| !times.contains_key(shard));
+            MoveReason::Overload
+        } else if self.loads.lock().has_waiting_writes() {
+            MoveReason::Relief
+        } else {
+            MoveReason::Balance
+        };
         let mut failed_shards = self.failed_shards.lock();
         let untried_shards =
             shards.iter().copied().filter(|(shard, _)| !failed_shards.contains(shard)).collect();
         let get_scores = |shard: ShardId| {
             [&*self.cluster.own, receiver].map(|member| member.compute_score(shard.0.into()))
         };
-        let shards = match placement.select_shards(own, untried_shards, request, get_scores) {
+        let select_shards = |shards| match reason {
+            MoveReason::Overload => {
+                let standbys = self.cluster.get_view().predict_successors(own.member);
+                placement.select_overload_relief(own, shards, request, |(shard, _)| {
+                    standbys.get(shard) == Some(&receiver.incarnation)
+                })
+            }
+            _ => placement.select_shards(own, shards, request, get_scores),
+        };
+        let shards = match select_shards(untried_shards) {
             selection if selection.is_empty() => {
                 failed_shards.clear();
-                placement.select_shards(own, shards, request, get_scores)
+                select_shards(shards)
             }
             selection => selection,
         };
         leaving_shards.extend(shards.iter().map(|(shard, _)| *shard));
         if !shards.is_empty() {
             let (shard_count, load) = (shards.len(), self.compute_usage(&shards).load);
-            tracing::info!(shard_count, load, ?own, ?request, "giving shards for balance");
+            tracing::info!(shard_count, load, ?reason, ?own, ?request, "giving shards for balance");
             let is_load_move = own.shard_count <= request.receiver.shard_count + 1;
             metrics::counter!("flotilla_load_moves_total").increment(if is_load_move {
                 shard_count as u64
@@ -265,6 +331,6 @@ impl Balancer {
                 0
             });
         }
-        shards
+        (shards, reason)
     }
 }

@@ -59,18 +59,19 @@ impl LoadMeter {
     }
 
     /// `works` has that of every owned shard in the last `interval`. A shard's first work is
-    /// ignored, because it includes the requests that waited for the shard.
+    /// ignored, because it includes the requests that waited for the shard. Returns the load of the others in that interval.
     pub fn record_work(
         &mut self,
         works: impl Iterator<Item = (ShardId, Work)>,
         interval: Duration,
-    ) {
+    ) -> f64 {
         let (sample_share, mut request_count) = (get_sample_share(interval), 0);
-        let interval = interval.as_secs_f64().max(0.001);
+        let (interval, mut total_count) = (interval.as_secs_f64().max(0.001), 0.0);
         let update_average = |(shard, work): (ShardId, Work)| {
             request_count += work.request_count;
             let count = work.request_count as f64 + work.record_bytes as f64 / BYTES_PER_REQUEST;
             let average = self.averages.get(&shard).map(|average| {
+                total_count += count;
                 let seconds = (average.seconds + interval).min(AVERAGING_SECONDS).max(interval);
                 let load = average.load + (count - average.load * interval) / seconds;
                 Average { load, seconds }
@@ -79,6 +80,7 @@ impl LoadMeter {
         };
         self.averages = works.map(update_average).collect();
         self.request_rate += (request_count as f64 / interval - self.request_rate) * sample_share;
+        total_count / interval
     }
 }
 

@@ -1,6 +1,7 @@
 //! How shards come to this node and leave it.
 
 mod balancing;
+mod capacity;
 mod claims;
 mod evacuation;
 mod loads;

@@ -38,25 +38,32 @@ pub(crate) enum MoveReason {
     Balance,
     /// Like `Balance`, but writes wait meanwhile, so the receiver's cache may stay incomplete.
     Relief,
+    /// Like `Balance`, but requests are refused meanwhile, so it waits for none that the receiver can repeat.
+    Overload,
     Drain,
     /// This node is too slow for the shard.
     Shed,
 }
 
 impl MoveReason {
-    /// Returns how long a move waits for the receiver's cache. One for balance is then given up.
+    /// Returns how long a move waits for the receiver's cache. See `needs_warm_target`.
     pub(super) const fn get_warming_timeout(self) -> Duration {
         Duration::from_millis(match self {
             Self::Balance => 30_000,
+            Self::Overload => 5000,
             Self::Relief | Self::Drain => 1000,
             Self::Shed => 0,
         })
     }
 
+    fn needs_warm_target(self) -> bool {
+        matches!(self, Self::Balance | Self::Overload)
+    }
+
     /// Returns how long a move waits for open transactions.
     fn get_step_timeout(self) -> Duration {
         Duration::from_millis(match self {
-            Self::Balance | Self::Relief => 5000,
+            Self::Balance | Self::Relief | Self::Overload => 5000,
             Self::Drain => 1500,
             Self::Shed => 100,
         })
@@ -81,8 +88,7 @@ impl Node {
                         let warming = node.warm_target(&shard, target);
                         let timeout = deadline.saturating_sub(node.runtime.get_monotonic_time());
                         let result = node.runtime.run_with_timeout(timeout, warming).await;
-                        (result.flatten().is_some() || reason != MoveReason::Balance)
-                            .then_some(())?;
+                        (result.flatten().is_some() || !reason.needs_warm_target()).then_some(())?;
                     }
                     if !node.ownership.transitions.lock().insert(id) {
                         return None;
@@ -152,7 +158,7 @@ impl Node {
                 true => deadline.max(start_time + end.min(timeout)),
                 false => start_time + suspension_time,
             };
-            if self.stop_between_transactions(&shard, end_time, may_abort).await {
+            if self.stop_between_transactions(&shard, end_time, reason, may_abort).await {
                 break (permit, start_time);
             } else if is_last_attempt {
                 return None;
@@ -188,7 +194,7 @@ impl Node {
         let deadline = self.runtime.get_monotonic_time() + MoveReason::Drain.get_step_timeout();
         let stop_shard = async |shard: Arc<Shard>| {
             if shard.is_serving() {
-                self.stop_between_transactions(&shard, deadline, true).await;
+                self.stop_between_transactions(&shard, deadline, MoveReason::Drain, true).await;
             }
             self.runtime.run_with_timeout(CLAIM_TIMEOUT, shard.wait_until_durable()).await;
         };
@@ -229,6 +235,7 @@ impl Node {
         &self,
         shard: &Shard,
         deadline: Duration,
+        reason: MoveReason,
         may_abort: bool,
     ) -> bool {
         // A cursor can stay open for hours, so a suspension would only delay the shard's other requests.
@@ -236,11 +243,12 @@ impl Node {
             return false;
         }
         let _suspension = shard.activity.suspend_requests();
-        // Writes that wait for the budget would keep every busy shard on the node that needs relief.
-        let has_request = || match self.context.is_write_budget_short() {
-            true => shard.activity.has_running_continuation(),
-            false => shard.activity.has_running_request(),
-        };
+        // Requests that wait for the budget or the processor would keep every busy shard on the node that needs relief.
+        let has_request =
+            || match reason == MoveReason::Overload || self.context.is_write_budget_short() {
+                true => shard.activity.has_running_continuation(),
+                false => shard.activity.has_running_request(),
+            };
         while self.runtime.get_monotonic_time() < deadline {
             if !has_request() {
                 let volumes = list_volumes(shard);

@@ -15,6 +15,6 @@ pub use memory_pressure::{
     MemoryPressure, ProcessMemory, get_memory_pressure, is_memory_exhausted, release_thread_memory,
     set_memory_pressure, set_process_memory,
 };
-pub use platform::{EvictionClass, JobInterruption, Platform, Pool};
+pub use platform::{EvictionClass, JobInterruption, Platform, Pool, ProcessorTimes};
 pub use prefetch::prefetch_on_poll;
 pub use runtime::Runtime;

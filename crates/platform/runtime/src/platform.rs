@@ -5,6 +5,17 @@ use futures::future::BoxFuture;
 
 use crate::CancellationToken;
 
+/// Totals since an arbitrary origin.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProcessorTimes {
+    /// By this process.
+    pub used: Duration,
+    /// Of all processors on which it may run.
+    pub idle: Duration,
+    /// How many of those it may use at once.
+    pub core_count: usize,
+}
+
 /// A set of threads. Each pool also has its own connections to the object store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
@@ -71,6 +82,11 @@ pub trait Platform: Send + Sync + 'static {
     /// Returns the processor time that the calling thread has used.
     fn get_thread_cpu_time(&self) -> Duration {
         Duration::ZERO
+    }
+
+    /// Returns `None` if the platform does not measure them.
+    fn read_processor_times(&self) -> Option<ProcessorTimes> {
+        None
     }
 
     /// Returns the mean time for which the latest foreground tasks and blocking jobs waited for a thread.

@@ -7,6 +7,7 @@ mod fatal_errors;
 mod foreground;
 mod platform;
 mod priority;
+mod processor;
 mod thread_cache;
 mod tokio_runtime;
 

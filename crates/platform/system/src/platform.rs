@@ -3,7 +3,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_runtime::{JobInterruption, Platform, Pool};
+use flotilla_runtime::{JobInterruption, Platform, Pool, ProcessorTimes};
 use futures::future::BoxFuture;
 use rustix::time::ClockId;
 use tokio::runtime::{Builder, Handle};
@@ -11,6 +11,7 @@ use tokio::runtime::{Builder, Handle};
 use crate::clock::{PreciseTimer, read_clock};
 use crate::foreground::{self, ForegroundPool, JobPriority};
 use crate::priority::{SchedulingClass, set_scheduling_class};
+use crate::processor::read_processor_times;
 use crate::thread_cache::{disable_thread_cache, enable_thread_cache};
 use crate::tokio_runtime::TokioRuntime;
 
@@ -19,6 +20,7 @@ pub struct SystemPlatform {
     foreground: ForegroundPool,
     log: TokioRuntime,
     background: TokioRuntime,
+    core_count: usize,
 }
 
 impl SystemPlatform {
@@ -35,6 +37,7 @@ impl SystemPlatform {
             foreground: ForegroundPool::start(core_count)?,
             log: start_pool("log", log_thread_count, SchedulingClass::Interactive)?,
             background: start_pool("background", background_thread_count, SchedulingClass::Batch)?,
+            core_count,
         }))
     }
 
@@ -90,6 +93,10 @@ impl Platform for SystemPlatform {
 
     fn get_thread_cpu_time(&self) -> Duration {
         read_clock(ClockId::ThreadCPUTime)
+    }
+
+    fn read_processor_times(&self) -> Option<ProcessorTimes> {
+        read_processor_times(self.core_count)
     }
 
     fn get_scheduling_delay(&self) -> Duration {

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use flotilla_format::{IncarnationId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::capacity::{Capacity, CapacityModel};
 use crate::view::compute_score;
 
 /// A member's cost may differ from its share by these fractions of the constant part and of the load.
@@ -16,7 +17,7 @@ const LOAD_TOLERANCE: f64 = 0.15;
 /// The busiest databases keep changing, so a member with its share of the shards has this tolerance for its load.
 const DRIFT_TOLERANCE: f64 = 0.5;
 /// A saturated member gives load if that lowers its own by this fraction.
-const RELIEF_TOLERANCE: f64 = 0.04;
+pub(super) const RELIEF_TOLERANCE: f64 = 0.04;
 /// A member gains this fraction of its share as load in a round, whose shards must warm within one timeout.
 const LOAD_PER_ROUND: f64 = 1.0 / 4.0;
 const MAX_REQUESTS_PER_ROUND: usize = 16;
@@ -32,8 +33,9 @@ pub struct Usage {
     pub load: f64,
     /// That of the busiest shard, which cannot be divided.
     pub peak_load: f64,
-    /// Its load delays its commits.
+    /// Its load fills its link.
     pub is_saturated: bool,
+    pub capacity: Capacity,
 }
 
 impl Usage {
@@ -55,9 +57,16 @@ pub struct ShardRequest {
     pub is_relief: bool,
 }
 
+impl ShardRequest {
+    fn create_relief(receiver: &Usage) -> Self {
+        Self { receiver: *receiver, max_cost: 0.0, max_load: 0.0, is_relief: true }
+    }
+}
+
 /// The members that take shards, as one node sees them.
 pub struct Placement {
     members: Vec<Usage>,
+    model: CapacityModel,
     /// The cost of an idle shard, in requests per second.
     shard_cost: f64,
     /// The shares of one member.
@@ -74,6 +83,7 @@ impl Placement {
         let fair_shard_count = f64::from(shard_count) / member_count;
         let shard_cost = f64::from(base_load.max(1)) / fair_shard_count;
         let mut placement = Self {
+            model: CapacityModel::new(&members),
             members,
             shard_cost,
             fair_cost: 0.0,
@@ -166,7 +176,13 @@ impl Placement {
     /// Returns a member that should ask `donor` for shards, if `donor` has too much. `seed` spreads the
     /// donors over the receivers.
     pub fn find_receiver(&self, donor: &Usage, seed: u64) -> Option<IncarnationId> {
-        if self.get_excess_cost(donor) < self.get_tolerance(donor) {
+        if donor.capacity.is_overloaded {
+            let receivers = self.members.iter().map(|receiver| {
+                let load = self.model.compute_relief_load(donor, receiver);
+                ((load * compute_score(receiver.member.0, seed) as f64).to_bits(), receiver.member)
+            });
+            return Some(receivers.max().filter(|(priority, _)| *priority > 0)?.1);
+        } else if self.get_excess_cost(donor) < self.get_tolerance(donor) {
             return None;
         }
         let receivers = self.members.iter().filter(|receiver| {
@@ -190,8 +206,15 @@ impl Placement {
         is_fresh: impl Fn(IncarnationId) -> bool,
         seed: u64,
     ) -> Vec<(IncarnationId, ShardRequest)> {
-        if receiver.is_saturated {
+        if receiver.is_saturated || receiver.capacity.is_overloaded {
             return Vec::new();
+        }
+        let get_load = |donor| self.model.compute_relief_load(donor, receiver);
+        let loads = self.members.iter().map(|donor| (get_load(donor), donor));
+        if let Some((load, donor)) = loads.max_by(|left, right| left.0.total_cmp(&right.0))
+            && load > 0.0
+        {
+            return vec![(donor.member, ShardRequest::create_relief(receiver))];
         }
         // Its count may be low because it has given relief, which further shards would undo.
         if self.has_recent_saturation
@@ -211,7 +234,8 @@ impl Placement {
         };
         let mut donors: Vec<_> = self.members.iter().filter(is_donor).collect();
         donors.sort_by_cached_key(|donor| Reverse(self.draw_priority(donor, seed)));
-        let mut remaining_load = self.fair_cost * LOAD_PER_ROUND;
+        let mut remaining_load =
+            (self.fair_cost * LOAD_PER_ROUND).min(self.model.get_return_load(receiver));
         let mut expected_usage = *receiver;
         let create_request = |donor: &Usage| {
             (missing_cost > 0.0 && remaining_load > 0.0).then_some(())?;
@@ -243,10 +267,18 @@ impl Placement {
     fn plan_relief(&self, receiver: &Usage) -> Option<(IncarnationId, ShardRequest)> {
         let donors = self.members.iter().filter(|donor| compute_relief_load(donor, receiver) > 0.0);
         let donor = donors.max_by(|left, right| left.load.total_cmp(&right.load))?;
-        Some((
-            donor.member,
-            ShardRequest { receiver: *receiver, max_cost: 0.0, max_load: 0.0, is_relief: true },
-        ))
+        Some((donor.member, ShardRequest::create_relief(receiver)))
+    }
+
+    /// Like `select_shards`, for a request for relief to a `donor` that is overloaded.
+    pub fn select_overload_relief(
+        &self,
+        donor: Usage,
+        shards: Vec<ShardLoad>,
+        request: &ShardRequest,
+        is_cached: impl Fn(&ShardLoad) -> bool,
+    ) -> Vec<ShardLoad> {
+        self.model.select_relief(donor, request.receiver, shards, is_cached)
     }
 
     /// Returns those of `shards` that `donor` gives in answer to `request`. `get_scores` returns those of the donor and of

@@ -24,6 +24,7 @@ impl Model {
             load: loads.clone().sum(),
             peak_load: loads.fold(0.0, f64::max),
             is_saturated: false,
+            capacity: Capacity::default(),
         }
     }
 
