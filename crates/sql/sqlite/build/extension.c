@@ -100,6 +100,7 @@ static int flotillaCheckProgress(struct sqlite3 *db);
 static void flotillaLimitJournal(struct sqlite3_vfs *vfs, struct sqlite3_file *file);
 static void flotillaOpenJournal(struct Pager *pager);
 static int flotillaEvictPage(struct Pager *pager, unsigned pageNumber);
+static int flotillaJournalUnreadPage(struct Pager *pager, unsigned pageNumber, int *flags);
 static int flotillaChargeSearch(struct Walker *walker);
 static int flotillaHasOversizedArguments(struct sqlite3_context *call);
 static void flotillaOpenVirtualTable(const struct sqlite3_module *module);
@@ -218,6 +219,19 @@ static int flotillaEvictPage(Pager *pager, Pgno pageNumber){
   if( page ) sqlite3PcacheDrop(page);
   sqlite3BackupRestart(pager->pBackup);
   return 1;
+}
+
+/*
+** Journals a page that is not in the page cache, and whose content the caller discards. Sets `flags` to
+** PAGER_GET_NOCONTENT if the page then need not be read, because a rollback takes it from the VFS.
+*/
+static int flotillaJournalUnreadPage(Pager *pager, Pgno pageNumber, int *flags){
+  PgHdr page = {.pPager = pager, .pgno = pageNumber};
+  if( !pager->flotillaOmitsJournalPages || !pager->pInJournal
+   || pageNumber>pager->dbOrigSize || pageNumber>pager->mxPgno || pageNumber==PAGER_SJ_PGNO(pager)
+   || sqlite3BitvecTest(pager->pInJournal, pageNumber) ) return SQLITE_OK;
+  *flags = PAGER_GET_NOCONTENT;
+  return pagerAddPageToRollbackJournal(&page);
 }
 
 static int flotillaHasOversizedArguments(sqlite3_context *call){

@@ -372,6 +372,13 @@ pub const PATCHES: &[Patch] = &[
         "sqlite3PagerGet(pDestPager, iDest, &pDestPg,
            iDest>1 && nSrcPgsz==nDestPgsz && pDestPager->flotillaOmitsJournalPages ? PAGER_GET_NOCONTENT : 0)",
     ),
+    // A freed overflow page that becomes the freelist's trunk would be a second miss, after that of its leaf.
+    patch_unique(
+        "if( pPage==0 && SQLITE_OK!=(rc = btreeGetPage(pBt, iPage, &pPage, 0)) ){",
+        "int getFlags = 0;
+         if( pPage==0 && (SQLITE_OK!=(rc = flotillaJournalUnreadPage(pBt->pPager, iPage, &getFlags))
+                       || SQLITE_OK!=(rc = btreeGetPage(pBt, iPage, &pPage, getFlags))) ){",
+    ),
     // See src/transaction_state.rs. SQLite's rollback hook omits some rollbacks of read transactions.
     patch_unique("if( db->xRollbackCallback && (inTrans", "db->flotilla.rollbackCount++; $0"),
     // SQLite ignores the errors of some nested statements, such as those that load statistics. If one has rolled back

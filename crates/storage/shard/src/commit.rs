@@ -21,6 +21,8 @@ use crate::{Shard, ShardError};
 
 /// The number of pages that take about 100 µs to compare.
 const PAGES_PER_YIELD: usize = 64;
+/// A trunk page of SQLite's freelist starts with the number of the next one, and that of its leaves.
+const TRUNK_HEADER_BYTES: usize = 8;
 
 pub struct Commit {
     pub base_transaction_id: u64,
@@ -140,7 +142,11 @@ impl Shard {
             if (index + 1).is_multiple_of(PAGES_PER_YIELD) {
                 self.context.runtime.yield_blocking();
             }
-            let base_page = self.context.page_store.read_cached_page(base, page_number);
+            // Such as a new trunk of the freelist, whose diff from its base would have a page of zeros.
+            let is_empty = page[TRUNK_HEADER_BYTES..].iter().all(|byte| *byte == 0);
+            let base_page = (!is_empty)
+                .then(|| self.context.page_store.read_cached_page(base, page_number))
+                .flatten();
             PageDiff::compute(page_number, base_page.as_deref().map(Vec::as_slice), page)
         });
         diffs.collect()

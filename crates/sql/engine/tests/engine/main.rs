@@ -10,6 +10,7 @@ mod dependencies;
 mod differential;
 mod django_functions;
 mod dropped_parents;
+mod freed_pages;
 mod interruption;
 mod isolation;
 mod libsql_functions;
