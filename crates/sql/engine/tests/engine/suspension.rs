@@ -226,9 +226,22 @@ fn random_misses_change_no_response_and_no_page() {
                 STATEMENTS.choose(&mut random).unwrap().replace('?', &number)
             }));
             let statements = Vec::from_iter(statements.iter().map(String::as_str));
+            // A stream that keeps its connection is not suspended.
+            if random.random_bool(0.5) {
+                for client in &mut clients {
+                    client.send_statements(&["COMMIT"]);
+                    client.send(serde_json::json!([{"type": "close"}]));
+                }
+            }
             *cache.missing_pages.lock() = (1..400).filter(|_| random.random_bool(0.2)).collect();
-            let [actual, expected] =
-                clients.each_mut().map(|client| client.send_statements(&statements).results);
+            let [actual, expected] = clients.each_mut().map(|client| {
+                let mut results = client.send_statements(&statements).results;
+                // On a new connection, a virtual table also reads its configuration.
+                for result in &mut results {
+                    result.pointer_mut("/response/result/rows_read").map(serde_json::Value::take);
+                }
+                results
+            });
             assert_eq!(actual, expected, "seed {seed}: {statements:?}");
         }
         // Whether SQLite writes a page that it has freed depends on its page cache.
@@ -240,6 +253,6 @@ fn random_misses_change_no_response_and_no_page() {
             Vec::from_iter(numbers.split(';').map(get_page))
         });
         assert!(actual == expected, "seed {seed}");
-        assert!(cache.deferred_count.load(Relaxed) > 50, "seed {seed}");
+        assert!(cache.deferred_count.load(Relaxed) > 50, "seed {seed} had few misses");
     }
 }
