@@ -47,7 +47,7 @@ def main() -> None:
         increase = end - totals[minute]
         figures = {
             "p99_ms": compute_percentiles_ms(latencies_us, [99])[0],
-            "cpu_us": 1e6 * increase["flotilla_process_cpu_seconds_total"] / count,
+            "cpu_us": 1e6 * increase["process_cpu_seconds_total"] / count,
         }
         # Earlier releases lack these metrics.
         if stored_bytes := end["flotilla_stored_page_bytes"]:
