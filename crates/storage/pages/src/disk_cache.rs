@@ -217,7 +217,7 @@ impl DiskCache {
                 *self.max_cost.lock() = layers[0].0;
             }
         }
-        metrics::gauge!("flotilla_cache_max_retention_byte_seconds").set(*self.max_cost.lock());
+        metrics::gauge!("flotilla_cache_max_retention_cost").set(*self.max_cost.lock());
     }
 
     /// Evicts blocks of the layers at `positions`, which have one group. Returns whether there were any.

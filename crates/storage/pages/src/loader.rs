@@ -75,8 +75,8 @@ pub(crate) struct MissHistory {
     is_descending: bool,
     /// The number of blocks that may still be loaded.
     remaining_block_count: usize,
-    /// Whether a miss that awaits the load has occurred since the last round began.
-    is_awaited: bool,
+    /// The most urgent class that a miss has needed since the last round began.
+    class: Option<TrafficClass>,
     loader_count: usize,
     /// Those of the running rounds.
     loading_blocks: BTreeSet<PackPosition>,
@@ -101,14 +101,13 @@ impl MissHistory {
         if block_count == 0 {
             self.loader_count -= 1;
             if self.loader_count == 0 {
-                (self.remaining_block_count, self.is_awaited) = (0, false);
+                (self.remaining_block_count, self.class) = (0, None);
             }
             return None;
         }
-        let class = if self.is_awaited { TrafficClass::Awaited } else { TrafficClass::Deferrable };
         // The rounds of a window all serve one scan.
-        self.is_awaited &= !is_whole;
-        Some(class)
+        let class = if is_whole { self.class.take() } else { self.class };
+        Some(class.unwrap_or(TrafficClass::Deferrable))
     }
 }
 
@@ -138,8 +137,13 @@ impl PageStore {
         let mut history = shared_history.lock();
         history.record_miss(now, misses.last_region, is_active);
         history.is_descending = misses.is_descending;
-        // On a slow store, every miss is far beyond the usual latency, and a paced load would leave many.
-        history.is_awaited |= misses.is_scan() || is_active && !self.store.is_fast();
+        // An unpaced load delays the log on a limited link, which is worth it only if each miss takes much longer.
+        let class = match (misses.is_scan(), is_active, self.store.is_fast()) {
+            (true, ..) | (_, true, false) => TrafficClass::Awaited,
+            (_, true, true) => TrafficClass::Move,
+            _ => TrafficClass::Deferrable,
+        };
+        history.class = Some(history.class.map_or(class, |previous| previous.min(class)));
         let max_loader_count = if is_whole { 1 } else { MAX_WINDOW_ROUNDS };
         if history.remaining_block_count > 0 && history.loader_count < max_loader_count {
             history.loader_count += 1;

@@ -25,7 +25,8 @@ pub enum TrafficClass {
     Recovery,
     /// Transfers that a client waits for: blobs, imports and page fetches.
     Awaited,
-    /// The blocks and records that a planned move fetches while the shard still serves.
+    /// The blocks and records that a planned move fetches while the shard still serves, and the load of an active
+    /// database from a fast store.
     Move,
     /// Late segments lengthen a takeover and stop all writes, so they do not queue behind snapshots.
     Segment,
