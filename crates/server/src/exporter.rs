@@ -20,13 +20,14 @@ const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 
 /// Counters of rare events are exported from zero. Prometheus sees no increase in a series that
 /// first appears with the value 1, so an alert would miss the first event.
-const RARE_EVENT_COUNTERS: [&str; 10] = [
+const RARE_EVENT_COUNTERS: [&str; 11] = [
     "flotilla_cache_disk_errors_total",
     "flotilla_claim_errors_total",
     "flotilla_dropped_log_lines_total",
     "flotilla_false_suspicions_total",
     "flotilla_fenced_total",
     "flotilla_overloads_total",
+    "flotilla_page_wait_requests_total",
     "flotilla_shard_preparation_errors_total",
     "flotilla_snapshot_errors_total",
     "flotilla_takeovers_total",
