@@ -35,6 +35,14 @@ So chunks stay in order, and an owner fills up to 160 s. A limit in steps failed
 
 With a retention of 2 or 8 s and no grace period, records expire before a stalled archive has them. `archive-under-faults` accepts a gap only there: 45 of about 4,500 recoveries to a time, in 1,500 seeds.
 
+## The main bucket is lost just after a takeover
+
+A claim keeps the last replayed records for the archive, which could otherwise read them only from the main bucket. The limit was 4 MiB a shard, which one busy database passes between two chunks.
+It is now the spare half of the archive's buffer, and `main-bucket-loss-after-large-replay` failed without that. No budget counts these records during the replay, but they are at most the failed node's last 10 s.
+
+Records that a snapshot has passed are not replayed. A snapshot starts a chunk at once, so those are unarchived only if the archive was stalled. Reading them before the shard serves would let the archive delay a takeover,
+so `main-bucket-loss-after-large-takeover` still fails.
+
 ## A fork and its source: still open
 
 A recovery of the latest state can have a `DELETE` in a database, and lack the fork of it that was acknowledged before. Both are after the complete time, and `--timestamp` with that time is consistent. Shards are archived independently, so a fix must give something up.

@@ -26,6 +26,8 @@ The first design assumed that of 0.7 too, which was wrong. In its table `turso_c
 
 If a removed key exists again, its remaining children are either kept or lost rows. They stay if the client is 0.8, which compares keys with `IS`; if the push writes them later; or if they outnumber its steps, each of which
 displaces at most one record. Otherwise the push is refused, since either guess would be silently wrong for some program. An `UPDATE` of those children, or their deletion on the server, lets it through.
+No server can do better. With version 0.7.1 and one child, `DELETE` and `INSERT` of its parent with the keys on sends the same two steps and the same last change id, 4, as with the keys off and a statement in between that changes nothing.
+The first replica has no child, and the second has it.
 
 ## Statements that mean something else on the server
 

@@ -30,4 +30,4 @@ The first owner after the copy could have told, by its claim's numbers, but that
 
 An owner reads the last base and the last chunk. The writer of each must be a listed claim or precede them all, and must not have had a later record or manifest than the next claim began with.
 Incarnations are random, so two histories never share a claim. It costs two GETs for each claim, and about 14 bytes of the manifest. After 64 further claims without the archive, only the earlier checks remain.
-`equal-checkpoint-after-restored-bucket` failed without it.
+`equal-checkpoint-after-restored-bucket` failed without it. On real processes, a recovery had exited with 0 and the lost rows, and is now refused.

@@ -1,15 +1,23 @@
-# One change by a wrong clock costs other states (open)
+# One change by a wrong clock cost other states
 
-An independent model tester found all three, with a node whose wall clock was wrong for a single request. Release 0.5.0 has them too.
+An independent model tester found all three, with a node whose wall clock was wrong for a single request. Release 0.5.0 has them too. S3 refuses a clock that is off by over 15 minutes, which bounds the error there.
 
-**A commit by a fast clock makes a recovery to a time lose its shard.** `last_commit_at_ms` is a running maximum, so `is_usable` rejects each later base until the true time has passed it, and the search ends after 32 bases (21 minutes by default).
-A fix must decide for each database whether a base is too late. The expected failure is `recovery_has_the_other_databases_after_a_commit_by_a_fast_clock`.
+**A commit by a fast clock made a recovery to a time lose its shard.** `last_commit_at_ms` is a running maximum, so each later base was rejected until the true time had passed it, and the search ended after 32 bases (21 minutes by default).
+If that search finds none, a recovery now uses the last base before the time, and names only the databases that have a later change in it, with exit code 4. It cannot vouch for those, since the base's writer may have had a slow clock instead.
+Test: `recovery_has_the_other_databases_after_a_commit_by_a_fast_clock`.
 
-**It also ends the later restores of its database,** for as long as the clock's error. By the same maximum, each replay starts at the step of that commit. Once the log of that step has expired, the error is `STORAGE_ERROR`.
-The expected failure is `database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired`.
+**A deletion by a slow clock expired early,** and at once if the error exceeded the retention. It had the node's time, which is compared with the horizon.
+It now gets the store's time if the node's is also before the horizon plus the retention. The store's time alone would not do: if that is ahead, each deletion would seem to follow later changes.
+An error below the grace period and the horizon's step still shortens the time for an undelete, and so does a clock that was always behind on all nodes. Test: `deletion_by_a_slow_clock_stays_in_the_history`.
 
-**A deletion by a slow clock expires early,** and at once if the error exceeds the retention and the database was idle for that long. The event has the node's time, which is compared with the horizon.
-The expected failure is `deletion_by_a_slow_clock_stays_in_the_history`.
+## Still open: a commit by a fast clock ends the later restores of its database
 
-No fix was built. Stamping a deletion with the later of the node's and the store's time is small, but by reading, a store whose clock is ahead would then cause the first bug with each deletion, since `is_usable` compares those times too.
-Bounding all times by the store's has the same weakness. A deletion needs one time for its order and another for its expiry, which changes a stored format.
+That lasts as long as the clock's error. By the same maximum, each replay starts at the step of that commit. Once the log of that step has expired, the error is `STORAGE_ERROR`.
+The expected failure is `database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired`. These were compared on paper:
+
+| Option | Verdict |
+|---|---|
+| Bound a commit's time by the store's | A store whose clock is behind would then put commits too early, and restores would silently have later ones |
+| Ignore a jump that the monotonic clock and the store do not confirm | It misses a node that starts with a wrong clock, and misdates the commits after a suspension |
+| Find the step by the times of its records, once the wrong commit has expired | The end times of all later steps are the wrong one too, so it must trust other databases' clocks, and cannot tell an expired log from a damaged one |
+| Keep a second, raw time in each step and database | Sound, but it changes the steps and the catalog. The next to try |

@@ -85,8 +85,8 @@ impl Execution {
     pub(super) async fn add_export(&self, content: Content) -> Result<Reply, Failure> {
         // A transfer whose id nobody gets would keep its slot until it expires.
         self.confirm_ownership().await?;
-        let Version { page_size, page_count, .. } =
-            *content.get_version().ok_or_else(report_lost_transfer)?;
+        // A move may have revoked the pin meanwhile. No transfer has begun, so the next owner can begin it.
+        let Version { page_size, page_count, .. } = *content.get_version().ok_or(Failure::Moved)?;
         Ok(Reply::Export { transfer: self.add_transfer(content)?, page_size, page_count })
     }
 

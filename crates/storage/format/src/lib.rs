@@ -46,7 +46,7 @@ pub use receipt_file::{ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, Receipt
 pub use record::{Change, Receipt, ReceiptKey, Record};
 pub use segment::{Section, SectionRef, SegmentIndex, SegmentRef, encode_segments};
 pub use time_reversals::TimeReversals;
-pub use usage::{ContinuedTotals, Usage, UsageReport, UsageTotals};
+pub use usage::{ContinuedTotals, LateReport, Usage, UsageReport, UsageTotals};
 pub use validation::is_valid_page_size;
 
 /// A database file is stored, imported and exported in regions of this size.

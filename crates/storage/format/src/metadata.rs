@@ -14,7 +14,7 @@ use crate::envelope::{
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     BatchPart, Catalog, ClaimHistory, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId,
-    LayerRef, LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence,
+    LateReport, LayerRef, LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence,
     ShardHistory, Slot, StoredFormat, Usage, UsageTotals, decode_extensible, v1, v2,
 };
 
@@ -223,6 +223,9 @@ pub struct Manifest {
     pub last_replacement: Option<Sequence>,
     #[serde(skip)]
     pub claims: ClaimHistory,
+    /// Only a released shard has one.
+    #[serde(skip)]
+    pub late_report: Option<LateReport>,
 }
 
 /// A repair's revocation of the tokens of all databases of a shard, deleted ones included. It stands for the
@@ -241,6 +244,7 @@ const PACKS_TO_PURGE_TAG: u32 = 5;
 const TOKEN_REVOCATION_TAG: u32 = 6;
 const LAST_REPLACEMENT_TAG: u32 = 9;
 const CLAIMS_TAG: u32 = 11;
+const LATE_REPORT_TAG: u32 = 13;
 
 impl Manifest {
     /// Returns the last record before those of `owner`.
@@ -293,8 +297,9 @@ impl StoredFormat for Manifest {
             PACKS_TO_PURGE_TAG,
             LAST_REPLACEMENT_TAG,
             CLAIMS_TAG,
+            LATE_REPORT_TAG,
         ];
-        let (manifest, [history, reversals, revocation, packs, replacement, claims]) =
+        let (manifest, [history, reversals, revocation, packs, replacement, claims, late_report]) =
             decode_payload_with_fields(payload, tags)?;
         let time_reversals = decode_optional_field(reversals)?;
         Ok(Self {
@@ -303,6 +308,7 @@ impl StoredFormat for Manifest {
             packs_to_purge: decode_optional_field(packs)?,
             last_replacement: decode_optional_field(replacement)?,
             claims: decode_optional_field(claims)?,
+            late_report: decode_optional_field(late_report)?,
             ..manifest
         })
     }
@@ -315,6 +321,7 @@ impl StoredFormat for Manifest {
             encode_optional_field(PACKS_TO_PURGE_TAG, &self.packs_to_purge),
             encode_optional_field(LAST_REPLACEMENT_TAG, &self.last_replacement),
             encode_optional_field(CLAIMS_TAG, &self.claims),
+            encode_optional_field(LATE_REPORT_TAG, &self.late_report),
         ];
         encode_payload_after(&[], self, fields)
     }

@@ -1,12 +1,13 @@
 //! The work that a database's requests have caused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DatabaseId, DatabaseMetadata, DatabaseName, DeletionEvent, Sequence, ShardId, StoredFormat,
+    DatabaseId, DatabaseMetadata, DatabaseName, DeletionEvent, IncarnationId, Sequence, ShardId,
+    StoredFormat,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,4 +100,27 @@ pub struct UsageReport {
 impl StoredFormat for UsageReport {
     const KIND: [u8; 4] = *b"USAG";
     const VERSION: u16 = 4;
+}
+
+/// The outstanding report of a failed owner, and what has happened since its shard was claimed. A grant or a
+/// released manifest passes it on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateReport {
+    pub incarnation: IncarnationId,
+    /// That of the failed owner's last manifest.
+    pub checkpoint: Sequence,
+    pub increments: BTreeMap<DatabaseId, Usage>,
+    pub deleted_ids: BTreeSet<DatabaseId>,
+}
+
+impl LateReport {
+    pub fn new(incarnation: IncarnationId, checkpoint: Sequence) -> Self {
+        Self { incarnation, checkpoint, increments: BTreeMap::new(), deleted_ids: BTreeSet::new() }
+    }
+
+    /// Call it before a snapshot can take `events`.
+    pub fn record_deletions(&mut self, events: &[DeletionEvent]) {
+        let deletions = events.iter().filter(|event| !event.is_reversal);
+        self.deleted_ids.extend(deletions.map(|event| event.metadata.id));
+    }
 }

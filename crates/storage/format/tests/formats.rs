@@ -629,6 +629,11 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     let mut claimed_manifest = create_manifest();
     claimed_manifest.record_claim(INCARNATION);
     check_golden_file("manifest-with-claim", 5, claimed_manifest);
+    let mut late_report = LateReport::new(INCARNATION, Sequence(9));
+    late_report.increments.insert(DATABASE, Usage { request_count: 2, ..Usage::default() });
+    late_report.deleted_ids.insert(DATABASE);
+    let released_manifest = Manifest { late_report: Some(late_report), ..create_manifest() };
+    check_golden_file("manifest-with-late-report", 5, released_manifest);
     check_golden_file("history-step", 4, step);
     let mut history = LogHistory::default();
     history.0.push_reference(50, 0xbeef);

@@ -68,8 +68,8 @@ impl ArchiveBuffer {
     }
 
     /// Blobs and inherited entries leave half of the buffer to the ordinary commits.
-    fn has_spare_capacity(&self, byte_count: u64) -> bool {
-        self.byte_count + byte_count <= self.max_bytes / 2
+    fn get_spare_bytes(&self) -> u64 {
+        (self.max_bytes / 2).saturating_sub(self.byte_count)
     }
 }
 
@@ -83,16 +83,18 @@ impl Log {
         }
     }
 
-    /// Returns whether commits and their archiving go on after the loss of the main bucket.
-    pub fn archives_without_main_bucket(&self) -> bool {
-        !self.buckets.is_main_bucket() && self.archive_buffer.lock().max_bytes > 0
+    /// Returns what `buffer_inherited_entries` would accept now, or `None` unless commits and their archiving go on
+    /// after the loss of the main bucket.
+    pub fn get_inherited_buffer_bytes(&self) -> Option<u64> {
+        let buffer = self.archive_buffer.lock();
+        (!self.buckets.is_main_bucket() && buffer.max_bytes > 0).then(|| buffer.get_spare_bytes())
     }
 
     /// Keeps the record of a blob that is stored in the main bucket, until `remove_blob`.
     pub(crate) fn buffer_blob(&self, blob: BlobRef, record_bytes: &Bytes) {
         let (mut buffer, byte_count) = (self.archive_buffer.lock(), record_bytes.len() as u64);
         if !self.buckets.is_main_bucket()
-            && buffer.has_spare_capacity(byte_count)
+            && byte_count <= buffer.get_spare_bytes()
             && buffer.blobs.insert(blob.id, record_bytes.clone()).is_none()
         {
             buffer.byte_count += byte_count;
@@ -102,7 +104,7 @@ impl Log {
     /// `entries` are the last durable ones of an earlier owner, which may not have archived them.
     pub fn buffer_inherited_entries(&self, entries: Vec<LogEntry>) {
         let mut buffer = self.archive_buffer.lock();
-        if buffer.has_spare_capacity(count_bytes(&entries)) {
+        if count_bytes(&entries) <= buffer.get_spare_bytes() {
             buffer.add_entries(entries);
         }
     }

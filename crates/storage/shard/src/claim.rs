@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use flotilla_budget::{Demand, Kind};
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, ShardId};
+use flotilla_format::{
+    Epoch, IncarnationId, InheritedLog, LateReport, Manifest, NodeStatus, ShardId,
+};
 use flotilla_log::{LogReader, LogReaders};
 use flotilla_pages::PageError;
 use flotilla_runtime::Pool;
@@ -16,6 +18,7 @@ use flotilla_store::{ObjectError, Store, SwapOutcome, Versioned};
 use futures::FutureExt;
 use futures::future::{join, try_join};
 
+use crate::archive::RecentEntries;
 use crate::release::check_epoch;
 use crate::replica::compute_buffer_bytes;
 use crate::snapshot::StoredSnapshot;
@@ -127,17 +130,21 @@ pub async fn claim_shard(
     loop {
         check_epoch(id, &current.value, min_epoch)?;
         let reader = current.value.owner.map(|owner| context.log_readers.open_reader(owner));
-        let (mut usage_report, mut late_report_reader) = (None, None);
+        let (mut usage_report, mut late_report) = (None, None);
         let log = match (&reader, find_grant(&current.value)) {
             (None, _) => None,
             // An earlier claim was stored but not completed, or a release was undone.
             _ if current.value.owner == Some(context.incarnation) => context.locate_own_records(id),
-            (Some(_), Some(grant)) => Some(grant.log.clone()),
+            (Some(_), Some(grant)) => {
+                late_report.clone_from(&grant.late_report);
+                Some(grant.log.clone())
+            }
             (Some(reader), None) => {
                 let log;
                 (log, usage_report) =
                     read_usage_beside(context, reader, locate_sealed_records(reader, id)).await;
-                late_report_reader = usage_report.is_none().then(|| reader.clone());
+                late_report = (usage_report.is_none())
+                    .then(|| LateReport::new(reader.get_incarnation(), current.value.checkpoint));
                 match log? {
                     None if replica.take().is_some() => {
                         current = store.read_value(&key).await?;
@@ -172,6 +179,7 @@ pub async fn claim_shard(
         }
         log.iter().for_each(|log| manifest.inherit_log(log.clone()));
         usage_report.inspect(|report| claim_reported_usage(&mut manifest, id, report));
+        let late_report = manifest.late_report.take().or(late_report);
         manifest.record_claim(context.incarnation);
         context.start_history(&mut manifest);
         let swap = async {
@@ -206,7 +214,8 @@ pub async fn claim_shard(
         let (outcome, watermark) = outcome?;
         match (outcome, loaded) {
             (SwapOutcome::Stored(Versioned { value, version }), loaded @ (Err(_) | Ok(None))) => {
-                let released = Manifest { version: value.version + 1, owner: None, ..value };
+                let released =
+                    Manifest { version: value.version + 1, owner: None, late_report, ..value };
                 current = store.swap_value(&key, Some(&version), released).await?.into_current();
                 loaded?;
             }
@@ -225,7 +234,7 @@ pub async fn claim_shard(
                     }
                 }
                 let shard = start_shard(context, &manifest, watermark, replica);
-                late_report_reader.into_iter().for_each(|reader| shard.add_late_report(reader));
+                late_report.into_iter().for_each(|report| shard.add_late_report(report));
                 return Ok(ClaimOutcome::Claimed(shard));
             }
             (SwapOutcome::Superseded(manifest), loaded) => {
@@ -290,7 +299,7 @@ async fn load_replica(
         } else {
             account.force_charge(Kind::Inherited, 0)
         };
-        replica.recent_entries = context.log.archives_without_main_bucket().then(Default::default);
+        replica.recent_entries = context.log.get_inherited_buffer_bytes().map(RecentEntries::new);
         match replica.replay_within_budget(entries, reservation).await? {
             ControlFlow::Continue(()) => {
                 if crate::repair::get_pending_revocation(&manifest.value).is_some() {

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{Epoch, FormatError, IncarnationId, InheritedLog, Manifest, ShardId};
+use flotilla_format::{
+    Epoch, FormatError, IncarnationId, InheritedLog, LateReport, Manifest, ShardId,
+};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::ObjectError;
@@ -21,6 +23,7 @@ pub struct Grant {
     pub(crate) log: InheritedLog,
     /// A manifest of `epoch` with a lower version is an outdated copy.
     pub(crate) manifest_version: u64,
+    pub(crate) late_report: Option<LateReport>,
 }
 
 impl Grant {
@@ -108,7 +111,8 @@ impl Shard {
         let log = self.locate_records();
         self.context.stopped_shards.lock().insert(self.id, log.last_sequence);
         let manifest_version = self.get_manifest().version;
-        Grant { epoch: self.epoch, log, manifest_version }
+        let late_report = self.state.lock().unlogged_usage.late_report.clone();
+        Grant { epoch: self.epoch, log, manifest_version, late_report }
     }
 
     /// Returns the stopped shard's charges to the write budget. A request that still refers to the shard may be
@@ -136,6 +140,7 @@ impl Shard {
             let (version, writer) = (current.value.version + 1, Some(self.context.incarnation));
             let mut manifest = Manifest { version, writer, owner: None, ..current.value };
             manifest.inherit_log(grant.log.clone());
+            manifest.late_report.clone_from(&grant.late_report);
             current =
                 store.swap_value(&key, Some(&current.version), manifest).await?.into_current();
         }

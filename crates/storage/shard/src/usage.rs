@@ -3,7 +3,6 @@
 //! A request raises the *unlogged* totals, which one report of the incarnation stores for all shards, and which a claim
 //! takes from there. They join the shard's contents with any snapshot, or with a record. No step loads a database.
 
-use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,7 +10,7 @@ use std::time::Duration;
 
 use flotilla_format::keys::format_usage_key;
 use flotilla_format::{
-    Change, DatabaseId, DatabaseName, Manifest, Sequence, ShardId, StoredFormat, Usage,
+    Change, DatabaseId, DatabaseName, LateReport, Manifest, Sequence, ShardId, StoredFormat, Usage,
     UsageReport, UsageTotals,
 };
 use flotilla_log::LogReader;
@@ -38,8 +37,7 @@ pub(crate) struct UnloggedUsage {
     totals: UsageTotals,
     /// Since the last report.
     has_grown: bool,
-    /// The increments since the claim, while the previous owner's report is outstanding.
-    increments: Option<BTreeMap<DatabaseId, Usage>>,
+    pub(crate) late_report: Option<LateReport>,
 }
 
 impl ShardContents {
@@ -125,8 +123,8 @@ impl Shard {
     pub fn add_usage(&self, name: &DatabaseName, id: DatabaseId, mut usage: Usage) {
         let Ok(mut state) = self.lock_if_serving() else { return };
         state.unlogged_usage.has_grown = true;
-        if let Some(increments) = &mut state.unlogged_usage.increments {
-            *increments.entry(id).or_default() += usage;
+        if let Some(late_report) = &mut state.unlogged_usage.late_report {
+            *late_report.increments.entry(id).or_default() += usage;
         }
         if let Some((_, totals)) = state.unlogged_usage.totals.0.get_mut(&id) {
             *totals += usage;
@@ -136,24 +134,26 @@ impl Shard {
         }
     }
 
-    /// Adds the report of `reader` once it arrives. Call it before the claimed shard serves a request. Totals merge by
+    /// Adds `late_report` once it arrives. Call it before the claimed shard serves a request. Totals merge by
     /// their maximum, so the report's are first raised by the usage since the claim.
-    pub(crate) fn add_late_report(self: &Arc<Self>, reader: Arc<LogReader>) {
-        let (shard, checkpoint) = (self.clone(), self.get_manifest().checkpoint);
+    pub(crate) fn add_late_report(self: &Arc<Self>, mut late_report: LateReport) {
+        let (shard, reader) =
+            (self.clone(), self.context.log_readers.open_reader(late_report.incarnation));
         let mut state = self.state.lock();
-        state.unlogged_usage.increments = Some(BTreeMap::new());
-        let mut deletions = state.contents.deletions.clone();
+        late_report.record_deletions(&state.contents.deletions);
+        state.unlogged_usage.late_report = Some(late_report);
         drop(state);
         self.context.runtime.spawn(Pool::Foreground, async move {
             let Some(report) = shard.stopped.run_until_cancelled(reader.read_usage()).await else {
                 return;
             };
             let Ok(mut state) = shard.lock_if_serving() else { return };
-            let increments = state.unlogged_usage.increments.take().unwrap_or_default();
+            let LateReport { checkpoint, increments, deleted_ids, .. } =
+                state.unlogged_usage.late_report.take().expect("only this task takes it");
             let mut usage =
                 find_reported_usage(report, shard.id, checkpoint).cloned().unwrap_or_default();
-            deletions.extend_from_slice(&state.contents.deletions);
-            usage.remove_deleted(&deletions);
+            usage.0.retain(|id, _| !deleted_ids.contains(id));
+            usage.remove_deleted(&state.contents.deletions);
             for (id, (name, mut totals)) in usage.0 {
                 totals += increments.get(&id).copied().unwrap_or_default();
                 state

@@ -5,13 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, Outcome, get_database_name};
 use flotilla_node::{Credential, Operation, Request, TokenScope};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
-use super::script::{measure_duration, require_duration, run_script, wait_for_condition};
+use super::script::{
+    measure_duration, require_duration, run_script, wait_for_condition, wait_for_match,
+};
 use crate::client::{Target, create_request};
 use crate::cluster::ClusterConfig;
 use crate::environment::{Effect, Method, Phase};
-use crate::executor::sleep;
+use crate::executor::{sleep, start_task};
 use crate::failure::{Failure, require};
 
 /// Exports through one node take all slots of a database's tokens, and that node is killed.
@@ -31,6 +33,36 @@ pub async fn run_transfers_of_killed_node() -> Result<(), Failure> {
         cluster.machines[1 - owner].kill();
         sleep(Duration::from_secs(5)).await;
         begin_export(owner).await.map(drop).map_err(|error| error.message.into())
+    })
+    .await
+}
+
+/// An export has pinned its version and waits for the confirmation of the ownership, while its owner drains.
+pub async fn run_export_during_move() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 1, 1), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        // A record of its usage at the move would confirm the ownership early.
+        let request =
+            create_request(&get_database_name(0), Operation::DescribeWithUsage, Bytes::new());
+        cluster.send_request(Target::Any, 0, request).await.map_err(|error| error.message)?;
+        let confirmations = cluster.hide_node_record(&owner);
+        let request = create_request(&get_database_name(0), Operation::BeginExport, Bytes::new());
+        let move_shard = async {
+            wait_for_match(&confirmations).await?;
+            let drain = start_task({
+                let machine = owner.machine.clone();
+                async move { machine.shut_down().await }
+            });
+            let has_moved = || cluster.find_owner(0).is_ok_and(|next| next.index != owner.index);
+            wait_for_condition("the move", has_moved).await?;
+            sleep(Duration::from_millis(100)).await;
+            drop(confirmations);
+            drain.await;
+            Ok::<_, Failure>(())
+        };
+        let (result, move_result) =
+            join(cluster.send_request(Target::Only(owner.index), 0, request), move_shard).await;
+        move_result.and(result.map(drop).map_err(|error| error.to_string().into()))
     })
     .await
 }

@@ -124,7 +124,9 @@ pub enum Scenario {
     ReportOfReplacedOwner,
     /// Commits go on in the log buckets after the loss of the main bucket.
     ArchiveWithoutMainBucket,
-    /// The same, just after a takeover with more unarchived records than a claim buffers. It fails.
+    /// The same, just after a takeover with 8 MB of unarchived records.
+    MainBucketLossAfterLargeReplay,
+    /// The same with unarchived records that snapshots have passed. It fails.
     MainBucketLossAfterLargeTakeover,
     /// A recovery brings back a database whose name another one has had.
     RecoveryOfReusedName,
@@ -386,6 +388,8 @@ pub enum Scenario {
     HangingUsageReport,
     /// The successor of a killed node drains before it has read the usage report.
     DrainBeforeUsageReport,
+    /// A shard moves while an export waits for the confirmation of its start.
+    ExportDuringMove,
     /// A drain leaves shards to a takeover.
     UsageOfIncompleteDrain,
     /// A forwarded read runs twice.
@@ -726,10 +730,15 @@ impl Scenario {
                 history::archive_gaps::run_report_of_replaced_owner().await
             }
             Self::MainBucketLossAfterLargeTakeover => {
-                history::archive_gaps::run_archive_without_main_bucket(true).await
+                let burst = history::archive_gaps::UnarchivedBurst::BeforeCheckpoint;
+                history::archive_gaps::run_archive_without_main_bucket(Some(burst)).await
+            }
+            Self::MainBucketLossAfterLargeReplay => {
+                let burst = history::archive_gaps::UnarchivedBurst::AfterCheckpoint;
+                history::archive_gaps::run_archive_without_main_bucket(Some(burst)).await
             }
             Self::ArchiveWithoutMainBucket => {
-                history::archive_gaps::run_archive_without_main_bucket(false).await
+                history::archive_gaps::run_archive_without_main_bucket(None).await
             }
             Self::RecoveryOfReusedName => {
                 history::archive_gaps::run_recovery_of_reused_name().await
@@ -923,6 +932,7 @@ impl Scenario {
             Self::DrainBeforeUsageReport => usage::run_hanging_usage_report(true).await,
             Self::UsageOfIncompleteDrain => usage::run_usage_of_incomplete_drain().await,
             Self::UsageOfRepeatedRead => usage::run_usage_of_repeated_read().await,
+            Self::ExportDuringMove => abandoned_work::run_export_during_move().await,
             Self::TransfersOfKilledNode => abandoned_work::run_transfers_of_killed_node().await,
             Self::TakeoverBesideAbandonedFetches => {
                 abandoned_work::run_takeover_beside_abandoned_fetches().await

@@ -100,6 +100,8 @@ pub async fn run_hanging_usage_report(drains_successor: bool) -> Result<(), Fail
     require_duration("the takeover", duration, Duration::from_secs(5))?;
     if drains_successor {
         owner.machine.start();
+        // A node that has joined gets a grant. Otherwise the shards are released.
+        sleep(choose_item(&[Duration::ZERO, Duration::from_secs(2)])).await;
         cluster.machines[1 - owner.index].shut_down().await;
     }
     drop(held_reads);

@@ -66,11 +66,8 @@ fn recovery_refuses_a_time_that_has_expired_without_a_horizon() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a commit by a fast clock hides later bases")]
 fn recovery_has_the_other_databases_after_a_commit_by_a_fast_clock() {
-    let failure_count =
-        count_failures(Scenario::RecoveryAfterFastCommit, 2, "the recovery lacks the other");
-    assert_eq!(failure_count, 0, "known issue: a commit by a fast clock hides later bases");
+    assert_seeds_pass(Scenario::RecoveryAfterFastCommit, 2);
 }
 
 #[test]
@@ -175,6 +172,11 @@ fn replaced_owner_reports_no_progress() {
 #[test]
 fn archive_gets_commits_after_the_loss_of_the_main_bucket() {
     assert_seeds_pass(Scenario::ArchiveWithoutMainBucket, 24);
+}
+
+#[test]
+fn archive_gets_commits_after_a_large_replay_and_the_loss_of_the_main_bucket() {
+    assert_seeds_pass(Scenario::MainBucketLossAfterLargeReplay, 4);
 }
 
 #[test]

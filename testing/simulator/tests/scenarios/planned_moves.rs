@@ -20,8 +20,11 @@ fn drain_waits_for_the_transactions_of_all_shards_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: only the first successor reads a late usage report")]
 fn late_usage_report_outlasts_a_move() {
-    let failure_count = count_failures(Scenario::DrainBeforeUsageReport, 2, "the request counts");
-    assert_eq!(failure_count, 0, "known issue: only the first successor reads a late usage report");
+    assert_seeds_pass(Scenario::DrainBeforeUsageReport, 8);
+}
+
+#[test]
+fn export_that_begins_during_a_move_goes_to_the_next_owner() {
+    assert_seeds_pass(Scenario::ExportDuringMove, 4);
 }

@@ -151,6 +151,7 @@ impl<'a> ShardSource<'a> {
         }
         let end = &end;
         let (mut keys, mut replay) = (self.bases[..earlier_count].iter().rev(), None);
+        let mut late_base = None;
         for key in keys.by_ref().take(MAX_BASE_ATTEMPTS) {
             let base = match self.read_base(*key).await {
                 Ok(base) => base,
@@ -160,9 +161,14 @@ impl<'a> ShardSource<'a> {
                 }
             };
             add_evidence(&base, &mut losses);
-            if self.is_usable(&base, end.time_ms) {
-                let chunks = list_chunks(&self.recovery.archive, self.shard, key.checkpoint).await;
-                replay = Replay::replay_chunks(self, base.manifest, chunks, &mut losses, end).await;
+            if self.damaged_packs.iter().any(|id| base.manifest.has_pack(*id)) {
+                continue;
+            }
+            let late_names = list_late_databases(&base, end.time_ms);
+            if late_names.is_empty() {
+                replay = self.replay_base(base.manifest, &mut losses, end).await;
+            } else {
+                late_base.get_or_insert((*key, base.manifest, late_names));
             }
             if replay.is_some() {
                 break;
@@ -170,6 +176,20 @@ impl<'a> ShardSource<'a> {
         }
         if replay.is_none() && keys.next().is_none() {
             replay = self.replay_new_shard(&mut losses, end).await;
+        }
+        // One commit by a fast clock makes its database late in every base until that time.
+        if let Some((key, manifest, late_names)) = late_base.filter(|_| replay.is_none()) {
+            replay = self.replay_base(manifest, &mut losses, end).await;
+            if let Some(Replay { problems, .. }) = &mut replay {
+                let describe_cause = |name| {
+                    let key = key.format_key(self.shard);
+                    format!(
+                        "object {key} precedes the timestamp, but has a later change of database {name}, so a node's clock was wrong"
+                    )
+                };
+                problems.causes.extend(late_names.iter().map(describe_cause));
+                problems.incomplete_databases.extend(late_names);
+            }
         }
         let Some(mut replay) = replay else {
             return Err(match (errors.pop(), self.bases.first()) {
@@ -185,13 +205,14 @@ impl<'a> ShardSource<'a> {
         Ok(replay)
     }
 
-    fn is_usable(&self, base: &ArchiveBase, time_ms: Option<u64>) -> bool {
-        let commit_times =
-            base.manifest.databases.iter().map(|entry| entry.metadata.last_commit_at_ms);
-        // The clock of the base's writer may have been behind those of earlier owners.
-        let mut times = commit_times.chain(base.deletions.iter().map(|event| event.unix_time_ms));
-        time_ms.is_none_or(|time_ms| times.all(|change_time_ms| change_time_ms <= time_ms))
-            && !self.damaged_packs.iter().any(|id| base.manifest.has_pack(*id))
+    async fn replay_base(
+        &self,
+        base: Manifest,
+        losses: &mut Vec<RecordedLoss>,
+        end: &ReplayEnd,
+    ) -> Option<Replay> {
+        let chunks = list_chunks(&self.recovery.archive, self.shard, base.checkpoint).await;
+        Replay::replay_chunks(self, base, chunks, losses, end).await
     }
 
     /// The state of a new shard is not stored, and a first snapshot can precede the first base.
@@ -232,4 +253,16 @@ impl<'a> ShardSource<'a> {
             }
         }
     }
+}
+
+/// Returns those with a change after `time_ms`. The clock of the base's writer may have been behind those of earlier
+/// owners.
+fn list_late_databases(base: &ArchiveBase, time_ms: Option<u64>) -> BTreeSet<DatabaseName> {
+    let commits =
+        base.manifest.databases.iter().map(|entry| (&entry.name, entry.metadata.last_commit_at_ms));
+    let changes =
+        commits.chain(base.deletions.iter().map(|event| (&event.name, event.unix_time_ms)));
+    let late_changes =
+        changes.filter(|(_, change_ms)| time_ms.is_some_and(|time_ms| *change_ms > time_ms));
+    late_changes.map(|(name, _)| name.clone()).collect()
 }

@@ -114,12 +114,25 @@ pub async fn run_report_of_replaced_owner() -> Result<(), Failure> {
         .map_err(|failure| Failure::from_loss(failure.description))
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum UnarchivedBurst {
+    /// 8 MB in all, which are in no snapshot.
+    AfterCheckpoint,
+    /// 20 MB, of which snapshots have passed some.
+    BeforeCheckpoint,
+}
+
 /// With one or three log buckets, commits go on after the loss of the main bucket. It may follow a large commit, a
-/// restore, a move or a takeover at once. With `has_burst`, the takeover has 5 MB of unarchived records.
-pub async fn run_archive_without_main_bucket(has_burst: bool) -> Result<(), Failure> {
+/// restore, a move or a takeover at once. With `burst`, it follows a takeover of those records.
+pub async fn run_archive_without_main_bucket(
+    burst: Option<UnarchivedBurst>,
+) -> Result<(), Failure> {
     let mut config = configure_cluster(3, 2);
     config.log_bucket_numbers = Some((0..random::choose_item(&[1, 3])).collect());
     config.node.snapshot_period = Duration::from_secs(random::choose_item(&[2, 40]));
+    if burst == Some(UnarchivedBurst::AfterCheckpoint) {
+        (config.shard_count, config.node.snapshot_period) = (1, 60 * MINUTE);
+    }
     let cluster = &start_cluster(config).await?;
     let timelines = create_timelines(cluster, 4).await?;
     update_rows(&timelines, random::generate_duration(MINUTE..2 * MINUTE), SECOND).await?;
@@ -128,7 +141,7 @@ pub async fn run_archive_without_main_bucket(has_burst: bool) -> Result<(), Fail
         try_join_all(timelines.iter().map(|timeline| timeline.write_rows(&script))).await
     };
     let event = random::choose_item(&["large commit", "restore", "move", "takeover"]);
-    let event = if has_burst { "takeover after a burst" } else { event };
+    let event = if burst.is_some() { "takeover after a burst" } else { event };
     let (owner, has_restore) = (cluster.find_owner(0)?.machine, event == "restore");
     write_rows(if event == "large commit" { 100_000 } else { 10 }).await?;
     match event {
@@ -136,8 +149,14 @@ pub async fn run_archive_without_main_bucket(has_burst: bool) -> Result<(), Fail
         "move" => owner.shut_down().await,
         "takeover" => owner.kill(),
         "takeover after a burst" => {
+            if burst == Some(UnarchivedBurst::AfterCheckpoint) {
+                // With the earlier records, the burst would cause a snapshot.
+                let snapshot = timelines[0].client.execute(Operation::WriteSnapshot).await;
+                snapshot.map_err(|error| error.to_string())?;
+                wait_until_archived(cluster).await?;
+            }
             let chunks = hold_uploads(cluster, "records/");
-            for _ in 0..100 {
+            for _ in 0..if burst == Some(UnarchivedBurst::AfterCheckpoint) { 40 } else { 100 } {
                 write_rows(50_000).await?;
             }
             owner.kill();

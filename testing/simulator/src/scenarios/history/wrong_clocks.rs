@@ -28,7 +28,8 @@ async fn run_with_clock_error<T>(
     result
 }
 
-/// Over 32 bases after one commit by a fast clock, a recovery to a time has another database of the shard.
+/// Over 32 bases after one commit by a fast clock, a recovery to a time has another database of the shard, and has or
+/// names that commit's.
 pub async fn run_recovery_after_fast_commit() -> Result<(), Failure> {
     let mut config = configure_cluster(1, 1);
     config.node.snapshot_period = 2 * SECOND;
@@ -41,9 +42,15 @@ pub async fn run_recovery_after_fast_commit() -> Result<(), Failure> {
     wait_until_archived(cluster).await?;
     let describe = |error| format!("the recovery lacks the other database: {error}");
     let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1), Some(time)).await;
-    let (_, databases) = result.map_err(|error| describe(error.to_string()))?;
-    let file = databases.get(&timelines[1].client.name).map(|(_, file)| file);
-    Ok(timelines[1].check_recovered_file(file, time, time).map_err(describe)?)
+    let (report, databases) = result.map_err(|error| describe(error.to_string()))?;
+    let mut names =
+        report.shard_problems.values().flat_map(|problems| &problems.incomplete_databases);
+    let is_named = names.any(|name| name.as_str() == timelines[0].client.name);
+    for timeline in &timelines[usize::from(is_named)..] {
+        let file = databases.get(&timeline.client.name).map(|(_, file)| file);
+        timeline.check_recovered_file(file, time, time).map_err(describe)?;
+    }
+    Ok(())
 }
 
 /// Once a commit by a fast clock is older than the retention, its database has its recent states.
