@@ -1,5 +1,6 @@
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Json, Response};
+use bytes::Bytes;
 use flotilla_format::InvalidNameError;
 use flotilla_node::{ErrorCode, NodeError};
 use serde::Serialize;
@@ -77,6 +78,11 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         build_error_response(self.get_status(), self.0.code.get_name(), &self.0.message)
     }
+}
+
+pub fn encode_error_body(code: &str, message: &str) -> Bytes {
+    let body = serde_json::to_vec(&ErrorBody { error: message, message, code });
+    body.expect("strings can be serialized").into()
 }
 
 /// Hrana clients read `message` and `code`, and only if the content type has no charset. Tools written

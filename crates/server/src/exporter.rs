@@ -1,9 +1,11 @@
 //! The Prometheus exporter, and the metrics of the client port.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
+use flotilla_node::ErrorCode;
 use flotilla_runtime::{Pool, Runtime};
-use metrics::{Histogram, counter, histogram};
+use metrics::{Counter, Histogram, counter, histogram};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tokio::sync::Mutex;
 
@@ -82,12 +84,27 @@ pub enum Interface {
 /// Handles that are looked up once, so that recording a request costs one atomic append.
 pub struct RequestMetrics {
     durations: [Histogram; 3],
+    early_refusals: OnceLock<Counter>,
+    refusal_delays: OnceLock<Histogram>,
 }
 
 impl RequestMetrics {
     pub fn register() -> Self {
         let register = |name| histogram!("flotilla_request_duration_seconds", "interface" => name);
-        Self { durations: ["pipeline", "cursor", "websocket"].map(register) }
+        let durations = ["pipeline", "cursor", "websocket"].map(register);
+        Self { durations, early_refusals: OnceLock::new(), refusal_delays: OnceLock::new() }
+    }
+
+    /// Records a request that gets `OVERLOADED` before its handler starts.
+    pub fn record_early_refusal(&self) {
+        self.durations[Interface::Pipeline as usize].record(Duration::ZERO);
+        let register = || get_error_counter(&ApiError::new(ErrorCode::Overloaded, ""));
+        self.early_refusals.get_or_init(register).increment(1);
+    }
+
+    pub fn record_refusal_delay(&self, delay: Duration) {
+        let register = || histogram!("flotilla_refusal_delay_seconds");
+        self.refusal_delays.get_or_init(register).record(delay);
     }
 
     /// Records a Hrana request. `error` is a failure of the whole request, not of a statement.
@@ -99,11 +116,15 @@ impl RequestMetrics {
     ) {
         self.durations[interface as usize].record(duration);
         if let Some(error) = error {
-            let labels = [
-                ("status", error.get_status().as_str().to_owned()),
-                ("code", error.0.code.get_name().to_owned()),
-            ];
-            counter!("flotilla_request_errors_total", &labels).increment(1);
+            get_error_counter(error).increment(1);
         }
     }
+}
+
+fn get_error_counter(error: &ApiError) -> Counter {
+    let labels = [
+        ("status", error.get_status().as_str().to_owned()),
+        ("code", error.0.code.get_name().to_owned()),
+    ];
+    counter!("flotilla_request_errors_total", &labels)
 }

@@ -1,12 +1,12 @@
 //! Serves HTTP/1.1 on one connection. Hyper takes it over for each request that is not a small pipeline or cursor.
 
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::Response;
@@ -20,7 +20,7 @@ use super::overhead::{OverheadPool, add_input_bytes, get_input_bytes, record_inp
 use super::small_requests::{parse_head, read_input, read_request, write_response};
 use super::socket::{ClientSocket, Phase, SocketStatus};
 use crate::limits::SOCKET_TIMEOUT;
-use crate::routes::route_request;
+use crate::routes::{create_refusal, refuse_early, route_request};
 use crate::state::ServerState;
 
 /// A client sends less in its handshake. TLS may still buffer what it has read beyond that.
@@ -39,6 +39,7 @@ pub async fn serve_connection(
         stop_accepting: &state.stop_accepting,
         close_idle: &state.close_idle,
         overhead_pool: &state.overhead_pool,
+        state: Some(state),
     };
     let Some(acceptor) = &state.config.tls_acceptor else {
         return service.serve_stream(stream, 0).await;
@@ -53,12 +54,26 @@ pub async fn serve_connection(
     .await
 }
 
+/// Returns `None` if the client disconnects first.
+async fn wait_for_response<S: AsyncRead + Unpin>(
+    socket: &mut ClientSocket<S>,
+    response: Pin<&mut impl Future<Output = Response>>,
+) -> Option<Response> {
+    tokio::select! {
+        biased;
+        response = response => Some(response),
+        () = socket.wait_for_disconnection() => None,
+    }
+}
+
 pub(super) struct HttpService<'a, H> {
     pub handle_request: H,
     pub is_fenced: &'a (dyn Fn() -> bool + Sync),
     pub stop_accepting: &'a CancellationToken,
     pub close_idle: &'a CancellationToken,
     pub overhead_pool: &'a OverheadPool,
+    /// If set, it may refuse a small request instead of `handle_request`.
+    pub state: Option<&'a ServerState>,
 }
 
 impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
@@ -105,14 +120,17 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
                     continue;
                 }
             };
-            let response = {
-                let response = pin!((self.handle_request)(request));
-                tokio::select! {
-                    biased;
-                    response = response => response,
-                    () = socket.wait_for_disconnection() => return Ok(()),
+            let response = match self.state.filter(|state| refuse_early(state, &request)) {
+                Some(state) => {
+                    drop(request);
+                    wait_for_response(&mut socket, pin!(create_refusal(state))).await
+                }
+                None => {
+                    let response = pin!((self.handle_request)(request.map(Body::from)));
+                    wait_for_response(&mut socket, response).await
                 }
             };
+            let Some(response) = response else { return Ok(()) };
             let response = self.finish_response(response, &status).await;
             let is_last = response.headers().contains_key(header::CONNECTION);
             write_response(&mut socket, response).await?;

@@ -88,10 +88,10 @@ pub async fn read_request(
     socket: &mut (impl AsyncRead + Unpin),
     head: RequestHead,
     input: Bytes,
-) -> Result<Request, Bytes> {
+) -> Result<Request<Bytes>, Bytes> {
     let RequestHead { request, head_length, body_length } = head;
     if input.len() == head_length + body_length {
-        return Ok(request.map(|()| input.slice(head_length..).into()));
+        return Ok(request.map(|()| input.slice(head_length..)));
     }
     let mut body = Vec::with_capacity(body_length).limit(body_length);
     body.put_slice(&input[head_length..]);

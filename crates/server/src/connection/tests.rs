@@ -72,6 +72,7 @@ async fn exchange_pieces(pieces: &[Vec<u8>], uses_only_hyper: bool) -> (String, 
         stop_accepting: &token,
         close_idle: &token,
         overhead_pool: &Default::default(),
+        state: None,
     };
     let (server, client) = duplex(4096);
     let serve = async {
@@ -214,6 +215,7 @@ async fn stalled_cursor_is_dropped_by_a_disconnection() {
         stop_accepting: &token,
         close_idle: &token,
         overhead_pool: &Default::default(),
+        state: None,
     };
     let (server, mut client) = duplex(4096);
     let run_client = async move {
@@ -235,6 +237,7 @@ async fn running_pipeline_is_dropped_by_a_disconnection_but_not_by_the_next_requ
         stop_accepting: &token,
         close_idle: &token,
         overhead_pool: &Default::default(),
+        state: None,
     };
     for (next_request, expected_count) in [("", 0), (PIPELINE, 2)] {
         let (server, mut client) = duplex(4096);
@@ -264,6 +267,7 @@ async fn connection_closes_after_its_last_streamed_response() {
         stop_accepting: &token,
         close_idle: &token,
         overhead_pool: &Default::default(),
+        state: None,
     };
     for head in ["HTTP/1.0", "HTTP/1.1\r\nConnection: close"] {
         for pending_count in 0..4 {
@@ -310,6 +314,7 @@ async fn idle_connections_that_buffer_input_are_evicted() {
         stop_accepting: &token,
         close_idle: &token,
         overhead_pool: &Default::default(),
+        state: None,
     };
     let serve_stream =
         |_| Box::pin(service.serve_stream(tokio::io::join(BufferingReader, tokio::io::sink()), 0));
@@ -327,6 +332,7 @@ async fn head_that_ends_during_a_drain_is_answered() {
         stop_accepting: &token,
         close_idle: &token,
         overhead_pool: &Default::default(),
+        state: None,
     };
     let (server, mut client) = duplex(4096);
     let send_request = async {
@@ -341,4 +347,16 @@ async fn head_that_ends_during_a_drain_is_answered() {
     };
     let (_, response) = tokio::join!(service.serve_stream(server, 0), send_request);
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+}
+
+#[test]
+fn only_a_lasting_flood_of_connections_is_paced() {
+    let start_time = std::time::Instant::now();
+    let mut rate = super::AcceptRate::new(start_time);
+    assert!(!(0..10_000).any(|_| rate.record_connection(start_time)));
+    let mut is_paced =
+        |time_us| rate.record_connection(start_time + Duration::from_micros(time_us));
+    assert!(!(0..20_000).any(|index| is_paced(index * 1000)));
+    assert!((0..20_000).any(|index| is_paced(20_000_000 + index * 100)));
+    assert!(!is_paced(23_000_000));
 }

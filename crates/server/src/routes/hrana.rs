@@ -32,7 +32,7 @@ use crate::selection::select_database;
 use crate::state::{ServerConfig, ServerState};
 use crate::websocket::upgrade_connection;
 
-const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+pub(super) const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 const OWNER_HEADER: HeaderName = HeaderName::from_static("flotilla-owner");
 
 pub fn build_routes() -> Router<Arc<ServerState>> {
@@ -193,7 +193,7 @@ async fn handle_request(
     };
     match is_overloaded {
         true => Box::pin(state.delay_refusal()).await,
-        false => state.refusal_queue.add_credit(),
+        false => state.refusal_queue.record_response(Instant::now),
     }
     if has_origin { (cors::RESPONSE_HEADERS, response).into_response() } else { response }
 }

@@ -3,6 +3,7 @@
 mod admin;
 mod audit;
 mod cors;
+mod early_refusal;
 mod extract;
 mod history;
 mod hrana;
@@ -21,6 +22,7 @@ use flotilla_engine::{SESSION_SEGMENT, SessionState};
 use flotilla_node::ErrorCode;
 use tower::ServiceExt;
 
+pub use self::early_refusal::{create_refusal, refuse_early};
 use self::hrana::find_stream_endpoint;
 use crate::error::ApiError;
 use crate::state::ServerState;

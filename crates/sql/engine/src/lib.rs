@@ -30,7 +30,7 @@ mod volume;
 mod work;
 
 pub use activity::{DatabaseActivity, MAX_REPORTED_DATABASE_COUNT, StatementActivity};
-pub use admission::{PageWait, Saturation};
+pub use admission::{NODE_OVERLOAD_MESSAGE, PageWait, Saturation};
 pub use baton::PLACEHOLDER_BATON;
 pub use config::EngineConfig;
 pub use cursors::{CursorChunk, CursorPosition};

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use flotilla_format::{
-    Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Manifest,
-    Payload, Receipt, Record, Restrictions, Sequence, ShardId,
+    Change, DatabaseId, DatabaseMetadata, DatabaseName, DatabaseSettings, Epoch, LayerRef,
+    LogEntry, Lsn, Manifest, Payload, Receipt, Record, Restrictions, Sequence, ShardId,
 };
 use flotilla_pages::{PackSet, PackWriter, Version};
 use parking_lot::{Mutex, MutexGuard};
@@ -193,6 +193,11 @@ impl Shard {
         let database = state.contents.databases.get(name);
         let database = database.ok_or_else(|| state.contents.get_absence_error(name))?;
         Ok((database.get_view(), database.metadata_lsn))
+    }
+
+    /// Like `find_database`, without the cost of the version's summary.
+    pub fn find_metadata(&self, name: &DatabaseName) -> Option<DatabaseMetadata> {
+        Some(self.lock_if_serving().ok()?.contents.databases.get(name)?.metadata)
     }
 
     /// Returns the loaded databases as of the last logged record.

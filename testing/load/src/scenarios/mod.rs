@@ -246,7 +246,10 @@ impl Scenario {
         workers: &[Arc<Worker>],
         environment: &Environment,
     ) -> Result<Analysis> {
+        // The first and last quarters show the workload without the interference.
+        let window = run.duration / 4..run.duration * 3 / 4;
         match self {
+            Self::Overload(scenario) => return scenario.execute(run, workers, window).await,
             Self::DegradedNode(scenario) => return scenario.execute(run, environment).await,
             Self::Aged(scenario) => return scenario.execute(run, &workers[0]).await,
             Self::LongTail(scenario) => return scenario.execute(run, environment).await,
@@ -256,8 +259,6 @@ impl Scenario {
             Self::BucketLoss => return archive::destroy_and_recover(run, environment).await,
             _ => {}
         }
-        // The first and last quarters show the workload without the interference.
-        let window = run.duration / 4..run.duration * 3 / 4;
         run.sleep_until(window.start.saturating_sub(PREPARATION_TIME)).await;
         match self {
             Self::Standard
@@ -269,6 +270,7 @@ impl Scenario {
             | Self::Restores(_)
             | Self::ArchiveOutage(_)
             | Self::BucketLoss
+            | Self::Overload(_)
             | Self::LongTail(_) => {
                 run.sleep_until(run.duration).await;
                 let is_update_only = run.is_update_only;
@@ -281,7 +283,6 @@ impl Scenario {
             Self::Takeover(scenario) => return scenario.execute(run, environment).await,
             Self::RollingRestart(scenario) => return scenario.execute(run, environment).await,
             Self::Faults(scenario) => return scenario.execute(run, workers, environment).await,
-            Self::Overload(scenario) => return scenario.execute(run, workers, window).await,
             Self::ColdQuery(scenario) => scenario.start(run, window.clone()).await?,
             Self::ColdBurst(scenario) => scenario.start(run, window.clone()).await?,
             Self::Hot(scenario) => scenario.start(run, window.clone()).await?,

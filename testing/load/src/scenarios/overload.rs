@@ -8,11 +8,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
+use futures::future::try_join_all;
 use rand::RngExt;
 
-use super::{Analysis, add_window_latencies, filter_commits};
+use super::{Analysis, PREPARATION_TIME, add_window_latencies, filter_commits};
 use crate::client::Outcome;
-use crate::data::content::STANDARD_PAYLOAD_BYTES;
+use crate::data::content::{STANDARD_PAYLOAD_BYTES, SeededRng, create_rng};
 use crate::data::dataset::GroupSpec;
 use crate::report::{Latencies, Report};
 use crate::run::Run;
@@ -22,6 +23,11 @@ use crate::run::workload::{SCENARIO_STREAM, start_commits};
 
 /// A commit that fails or takes longer than this shows that the cluster has not recovered.
 const RECOVERED_LATENCY_US: u32 = 100_000;
+/// The clients of the closed loop that measures the capacity, and the rate for which it gets threads.
+const CALIBRATION_CLIENT_COUNT: u64 = 512;
+const CALIBRATION_RATE: f64 = 10_000.0;
+/// Above the streams of the workers of the overload.
+const CALIBRATION_STREAM: u64 = SCENARIO_STREAM + (1 << 15);
 const HEAVY_GROUP: &str = "heavy";
 /// A node cannot tell an overload from a burst at once. The `settled` results leave out this time, or half of a
 /// shorter overload.
@@ -29,9 +35,10 @@ const SETTLING_TIME: Duration = Duration::from_secs(8);
 
 #[derive(Args)]
 pub struct Overload {
-    /// The highest sustainable request rate, per unit of --scale
-    #[arg(long, value_name = "PER_SECOND")]
-    capacity: u32,
+    /// The highest sustainable request rate, per unit of --scale [default: measured in the first quarter of the run]
+    #[arg(long, value_name = "PER_SECOND", required_unless_present = "heavy_databases")]
+    #[arg(required_if_eq("share_connections", "true"))]
+    capacity: Option<u32>,
     /// The overload, as a multiple of --capacity
     #[arg(long, default_value_t = 2.0, value_parser = parse_factor)]
     factor: f64,
@@ -63,8 +70,8 @@ impl Overload {
         Some(GroupSpec::new(HEAVY_GROUP, self.heavy_databases?, Some(self.heavy_size.as_u64())))
     }
 
-    fn get_total_capacity(&self, run: &Run) -> f64 {
-        f64::from(self.capacity) * f64::from(run.scale)
+    fn get_total_capacity(&self, run: &Run) -> Option<f64> {
+        Some(f64::from(self.capacity?) * f64::from(run.scale))
     }
 
     fn get_class(&self) -> Class {
@@ -79,9 +86,13 @@ impl Overload {
         self.heavy_databases.is_none() || self.share_connections
     }
 
+    /// Returns 0 if the capacity is still to be measured.
     pub fn get_added_rate(&self, run: &Run) -> f64 {
-        let standard_rate = f64::from(run.options.workload.commit_rate) * f64::from(run.scale);
-        (self.factor * self.get_total_capacity(run) - standard_rate).max(0.0)
+        self.compute_added_rate(run, self.get_total_capacity(run).unwrap_or(0.0))
+    }
+
+    fn compute_added_rate(&self, run: &Run, capacity: f64) -> f64 {
+        (self.factor * capacity - get_standard_rate(run)).max(0.0)
     }
 
     pub async fn execute(
@@ -90,7 +101,13 @@ impl Overload {
         workers: &[Arc<Worker>],
         window: Range<Duration>,
     ) -> Result<Analysis> {
-        let (class, rate) = (self.get_class(), self.get_added_rate(run));
+        let class = self.get_class();
+        let capacity = match self.get_total_capacity(run) {
+            Some(capacity) => capacity,
+            None => measure_capacity(run, class, window.start).await?,
+        };
+        run.sleep_until(window.start.saturating_sub(PREPARATION_TIME)).await;
+        let rate = self.compute_added_rate(run, capacity);
         let workers = match self.uses_workload_connections() {
             true => workers.to_vec(),
             false => run.start_workers(rate).await?,
@@ -99,13 +116,45 @@ impl Overload {
             Class::Commit => start_commits(&workers, SCENARIO_STREAM, rate, window.clone()),
             _ => start_heavy_requests(&workers, class, rate, self.retries, &window),
         }
-        let capacity = self.get_total_capacity(run);
         run.sleep_until(run.duration).await;
         Ok(Box::new(move |samples, report| {
-            analyze_settled_overload(samples, report, class, &window);
+            analyze_settled_overload(samples, report, class, &window, capacity);
             analyze_overload(samples, report, class, window, capacity);
         }))
     }
+}
+
+fn get_standard_rate(run: &Run) -> f64 {
+    f64::from(run.options.workload.commit_rate) * f64::from(run.scale)
+}
+
+/// Runs a closed loop on the heavy databases until 80% of `overload_start_time`. Returns the rate of its second half,
+/// with the workload's commits.
+async fn measure_capacity(
+    run: &Arc<Run>,
+    class: Class,
+    overload_start_time: Duration,
+) -> Result<f64> {
+    let measured_times = overload_start_time.mul_f64(0.4)..overload_start_time.mul_f64(0.8);
+    let workers = run.start_workers(CALIBRATION_RATE).await?;
+    run.sleep_until(Duration::ZERO).await;
+    let start_client = |(index, worker): (u64, &Arc<Worker>)| {
+        let (client, times) = (worker.clone(), measured_times.clone());
+        worker.spawn(async move {
+            let (run, mut success_count) = (&client.run, 0);
+            let mut rng = create_rng(run.seed, CALIBRATION_STREAM + index);
+            while run.get_elapsed() < times.end {
+                let is_success =
+                    send_heavy_request(&client, class, 0, run.get_elapsed(), &mut rng).await;
+                success_count += u32::from(is_success && times.contains(&run.get_elapsed()));
+            }
+            success_count
+        })
+    };
+    let clients = (0..CALIBRATION_CLIENT_COUNT).zip(workers.iter().cycle()).map(start_client);
+    let success_count: u32 = try_join_all(clients).await?.into_iter().sum();
+    let seconds = (measured_times.end - measured_times.start).as_secs_f64();
+    Ok(f64::from(success_count) / seconds + get_standard_rate(run))
 }
 
 fn start_heavy_requests(
@@ -115,24 +164,30 @@ fn start_heavy_requests(
     retry_count: u32,
     window: &Range<Duration>,
 ) {
+    let send = move |worker: Arc<Worker>, time, mut rng| async move {
+        send_heavy_request(&worker, class, retry_count, time, &mut rng).await;
+    };
     for (stream_id, worker) in (SCENARIO_STREAM..).zip(workers) {
-        let databases = worker.run.dataset.get_group(HEAVY_GROUP);
-        let rate = rate / workers.len() as f64;
-        worker.start_open_loop(stream_id, rate, window.clone(), move |worker, time, mut rng| {
-            let database = rng.random_range(databases.clone());
-            async move {
-                let mut request = worker.begin_request(class, database, time, &mut rng);
-                request.route.retry_count = retry_count;
-                if class == Class::HeavyRead {
-                    worker.send_read(request, RowChoice::Random, &mut rng).await;
-                } else {
-                    let (run, sizes) = (&worker.run, &STANDARD_PAYLOAD_BYTES);
-                    let commit = PreparedCommit::new(run, database, (0, 1), sizes, &mut rng);
-                    worker.send_commit(request, commit).await;
-                }
-            }
-        });
+        worker.start_open_loop(stream_id, rate / workers.len() as f64, window.clone(), send);
     }
+}
+
+async fn send_heavy_request(
+    worker: &Worker,
+    class: Class,
+    retry_count: u32,
+    time: Duration,
+    rng: &mut SeededRng,
+) -> bool {
+    let run = &worker.run;
+    let database = rng.random_range(run.dataset.get_group(HEAVY_GROUP));
+    let mut request = worker.begin_request(class, database, time, rng);
+    request.route.retry_count = retry_count;
+    if class == Class::HeavyRead {
+        return worker.send_read(request, RowChoice::Random, rng).await;
+    }
+    let commit = PreparedCommit::new(run, database, (0, 1), &STANDARD_PAYLOAD_BYTES, rng);
+    worker.send_commit(request, commit).await
 }
 
 /// `class` is that of the overload's requests.
@@ -195,6 +250,7 @@ fn analyze_settled_overload(
     report: &mut Report,
     class: Class,
     window: &Range<Duration>,
+    capacity: f64,
 ) {
     let settled = window.start + SETTLING_TIME.min((window.end - window.start) / 2)..window.end;
     let successes = samples.iter().filter(|sample| sample.outcome == Outcome::Success);
@@ -215,9 +271,11 @@ fn analyze_settled_overload(
             && [Class::Commit, Class::Read].contains(&sample.class)
             && sample.outcome != Outcome::Success
     });
-    let settled_seconds = (settled.end - settled.start).as_secs_f64();
+    let goodput = completed_count as f64 / (settled.end - settled.start).as_secs_f64();
     let figures = [
-        ("settled_goodput_per_s", completed_count as f64 / settled_seconds),
+        ("capacity_per_s", capacity),
+        ("settled_goodput_per_s", goodput),
+        ("settled_percent_of_capacity", 100.0 * goodput / capacity.max(1.0)),
         ("settled_accepted_p50_ms", latencies.p50_ms),
         ("settled_accepted_p99_ms", latencies.p99_ms),
         ("timed_out", timeout_count as f64),

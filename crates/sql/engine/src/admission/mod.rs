@@ -19,8 +19,8 @@ use self::policy::INTERVAL;
 pub(crate) use self::queue::{Permit, Queue};
 use self::resource_policy::ResourceKind;
 use self::resources::ResourceWait;
-pub use self::resources::Saturation;
 pub(crate) use self::resources::{DatabaseUsage, NodeResources};
+pub use self::resources::{NODE_OVERLOAD_MESSAGE, Saturation};
 use crate::database::{CounterGuard, Database};
 use crate::job::Job;
 use crate::refusal::may_have_baton;
@@ -62,6 +62,7 @@ impl Engine {
         for queue in [&database.writer_queue, &database.reader_queue, &database.fetch_queue] {
             queue.set_warm_up_end_time(database.creation_time + WARM_UP_TIME);
         }
+        database.usage.add_count(ResourceKind::Pages, 1.0, self.runtime.get_monotonic_time());
         let wait = self.resources.begin_wait(ResourceKind::Pages, &database.usage);
         Some(PageWait { _wait: wait })
     }
@@ -69,6 +70,17 @@ impl Engine {
     /// Call it when a request's job is submitted, and drop the result when that starts.
     pub(crate) fn begin_processor_wait(&self, database: &Database) -> ResourceWait {
         self.resources.begin_wait(ResourceKind::Processor, &database.usage)
+    }
+
+    /// A quick form of `Saturation::is_refusing`.
+    pub fn is_overloaded(&self) -> bool {
+        self.resources.is_overloaded()
+    }
+
+    /// Returns whether `execute` would refuse `body` for the node's overload. That counts as a refusal.
+    pub fn refuses_request(&self, id: VolumeId, body: &[u8]) -> bool {
+        let databases = self.databases.read();
+        databases.get(&id).is_some_and(|database| self.check_overload(database, body).is_err())
     }
 
     pub fn get_saturation(&self) -> Saturation {
@@ -121,6 +133,7 @@ impl Engine {
                 job.volume.prepare_read();
             }
         }
+        database.usage.add_count(ResourceKind::Processor, 1.0, self.runtime.get_monotonic_time());
         if stream.write_lock.is_some() {
             return Ok(admission);
         }

@@ -13,11 +13,13 @@ use super::policy::{INTERVAL, TARGET_DELAY};
 pub const SATURATED_WAIT: Duration = Duration::from_millis(5);
 /// An overloaded resource has waiters for this long. A request can wait for three of its database's turns.
 const TARGET_WAIT_S: f64 = 0.01;
+/// No overload starts with a shorter backlog. That of a few hundred clients can creep up for seconds before it is constant.
+const MIN_BACKLOG_TIME_S: f64 = 0.2;
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// The time constant of the rates and of the mean wait.
 const AVERAGING_TIME_S: f64 = 0.5;
 /// The time constant of a `Usage`.
-const USAGE_TIME_S: f64 = 2.0;
+const USAGE_TIME_S: f64 = 3.0;
 /// An overload ends with fewer refusals than one in this many waits. A rest of that size grows too slowly to matter.
 const WAITS_PER_REFUSAL: f64 = 32.0;
 
@@ -39,7 +41,7 @@ impl ResourceKind {
     }
 }
 
-/// The number of one database's recent waits for one resource.
+/// One database's recent requests, or its recent waits for pages.
 #[derive(Default)]
 pub struct Usage {
     count: f64,
@@ -51,10 +53,8 @@ impl Usage {
         self.count * (-now.saturating_sub(self.time).as_secs_f64() / USAGE_TIME_S).exp()
     }
 
-    /// Returns the new count.
-    pub fn add_wait(&mut self, now: Duration) -> f64 {
-        (self.count, self.time) = (self.get_count(now) + 1.0, now);
-        self.count
+    pub fn add_count(&mut self, count: f64, now: Duration) {
+        (self.count, self.time) = (self.get_count(now) + count, now);
     }
 }
 
@@ -140,7 +140,16 @@ impl ResourcePolicy {
     /// Records that a database's queue has refused a request while this resource was saturated.
     pub fn record_queue_refusal(&mut self, now: Duration) {
         self.sample.refusal_count += 1;
-        self.start_overload(now);
+        if self.has_excess() {
+            self.start_overload(now);
+        }
+    }
+
+    /// Returns whether the latest refusals are too many for one database's burst.
+    fn has_excess(&self) -> bool {
+        let count_recent = |rate: f64, count: u32| rate * AVERAGING_TIME_S + f64::from(count);
+        count_recent(self.load.refusals_per_s, self.sample.refusal_count) * WAITS_PER_REFUSAL
+            > count_recent(self.load.waits_per_s, self.sample.ended_count) + 1.0
     }
 
     fn start_overload(&mut self, now: Duration) {
@@ -174,7 +183,7 @@ impl ResourcePolicy {
         load.waits_per_s += (f64::from(sample.ended_count) / elapsed_s - load.waits_per_s) * share;
         load.refusals_per_s +=
             (f64::from(sample.refusal_count) / elapsed_s - load.refusals_per_s) * share;
-        let has_excess = load.refusals_per_s * WAITS_PER_REFUSAL > load.waits_per_s + 1.0;
+        let has_excess = self.has_excess();
         self.overload_start_time.take_if(|time| now >= *time + INTERVAL && !has_excess);
         self.detect_overload(excess_wait_s, self.waiter_count + queued_count, now);
     }
@@ -205,7 +214,7 @@ impl ResourcePolicy {
         let previous = self.growth.take();
         if is_delayed && !self.is_overloaded() {
             let growth = self.growth.insert(Growth::record_length(previous, length, now));
-            if growth.is_sustained() {
+            if growth.is_sustained() && length as f64 > self.load.waits_per_s * MIN_BACKLOG_TIME_S {
                 self.start_overload(now);
             }
         }

@@ -12,8 +12,13 @@ use super::policy::NodeBacklog;
 use super::resource_policy::{ResourceKind, ResourcePolicy, SATURATED_WAIT, Usage};
 use crate::{ErrorCode, SqlError};
 
+pub const NODE_OVERLOAD_MESSAGE: &str =
+    "the node is overloaded, and refuses its busiest databases; retry later";
 /// The time in which a node works off the requests that have waited for a new shard, with a cold cache.
 const BURST_TIME: Duration = Duration::from_secs(4);
+/// What a refusal adds to its database's `Usage`. It takes time too, and a busy database that gets few turns must still
+/// differ from a light one.
+const REFUSAL_USAGE: f64 = 0.25;
 const KINDS: [ResourceKind; 2] = [ResourceKind::Processor, ResourceKind::Pages];
 
 /// How far the node is from serving its requests at once, in about the last second. A tenant's own locks and slow SQL
@@ -39,6 +44,12 @@ impl Saturation {
 /// One database's `Usage` of each `ResourceKind`.
 #[derive(Default)]
 pub(crate) struct DatabaseUsage(Mutex<[Usage; KINDS.len()]>);
+
+impl DatabaseUsage {
+    pub fn add_count(&self, kind: ResourceKind, count: f64, now: Duration) {
+        self.0.lock()[kind as usize].add_count(count, now);
+    }
+}
 
 struct Resource {
     policy: Mutex<ResourcePolicy>,
@@ -95,7 +106,7 @@ impl NodeResources {
 
     pub fn begin_wait(self: &Arc<Self>, kind: ResourceKind, usage: &DatabaseUsage) -> ResourceWait {
         let start_time = self.runtime.get_monotonic_time();
-        let usage = usage.0.lock()[kind as usize].add_wait(start_time);
+        let usage = usage.0.lock()[kind as usize].get_count(start_time);
         self.update_policy(kind, start_time, |policy| policy.begin_wait(usage));
         ResourceWait { resources: self.clone(), kind, start_time }
     }
@@ -108,13 +119,16 @@ impl NodeResources {
         let now = self.runtime.get_monotonic_time();
         let [job_count, fetch_count] = usage.0.lock().each_ref().map(|usage| usage.get_count(now));
         // A database without recent jobs probably needs a fetch.
-        let usages = [job_count + 1.0, fetch_count + 1.0 / (job_count + 1.0)];
-        let is_refused = KINDS.into_iter().zip(usages).any(|(kind, usage)| {
-            self.is_resource_overloaded(kind)
-                && self.update_policy(kind, now, |policy| policy.decide_refusal(usage))
-        });
-        let message = "the node is overloaded, and refuses its busiest databases; retry later";
-        if is_refused { Err(SqlError::refuse(ErrorCode::Overloaded, message)) } else { Ok(()) }
+        let counts = [job_count + 1.0, fetch_count + 1.0 / (job_count + 1.0)];
+        for (kind, count) in KINDS.into_iter().zip(counts) {
+            if self.is_resource_overloaded(kind)
+                && self.update_policy(kind, now, |policy| policy.decide_refusal(count))
+            {
+                usage.add_count(kind, REFUSAL_USAGE, now);
+                return Err(SqlError::refuse(ErrorCode::Overloaded, NODE_OVERLOAD_MESSAGE));
+            }
+        }
+        Ok(())
     }
 
     pub fn record_queue_refusal(&self) {
