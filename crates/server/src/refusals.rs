@@ -18,12 +18,12 @@ const REFUSAL_INTERVAL: Duration = Duration::from_micros(400);
 const MAX_BURST_TIME: Duration = Duration::from_millis(100);
 /// If more refusals wait, the delay does not slow their clients down.
 const MAX_HELD_COUNT: usize = 1024;
-/// This many more then leave with each other response. That can take a third of the processor.
-const REFUSALS_PER_RESPONSE: usize = 3;
+/// This many more then leave with each other response. That can take half of the processor.
+const REFUSALS_PER_RESPONSE: usize = 6;
 /// If twice `MAX_HELD_COUNT` still wait after this time, the clients' pools are full, and further refusals would only cost
 /// goodput. They are tried again in each `CATCH_UP_PERIOD`.
-const CATCH_UP_TIME: Duration = Duration::from_secs(5);
-const CATCH_UP_PERIOD: Duration = Duration::from_secs(30);
+const CATCH_UP_TIME: Duration = Duration::from_secs(15);
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(120);
 
 pub struct RefusalQueue {
     interval: Duration,
@@ -160,7 +160,7 @@ mod tests {
     #[test]
     fn responses_release_refusals_only_from_a_long_queue() {
         let now = Instant::now();
-        for (held_count, expected) in [(MAX_HELD_COUNT, 0), (2 * MAX_HELD_COUNT, 30)] {
+        for (held_count, expected) in [(MAX_HELD_COUNT, 0), (2 * MAX_HELD_COUNT, 60)] {
             let queue = RefusalQueue::new(1, now);
             let mut refusals = hold_refusals(&queue, held_count, now);
             (0..10).for_each(|_| queue.record_response(|| now));
@@ -174,7 +174,7 @@ mod tests {
         let queue = RefusalQueue::new(1, start_time);
         let mut refusals = hold_refusals(&queue, 4 * MAX_HELD_COUNT, start_time);
         for (elapsed, expected) in
-            [(CATCH_UP_TIME / 2, 3), (CATCH_UP_TIME, 0), (CATCH_UP_PERIOD, 3)]
+            [(CATCH_UP_TIME / 2, 6), (CATCH_UP_TIME, 0), (CATCH_UP_PERIOD, 6)]
         {
             let departure_counts = [(); 2].map(|()| {
                 queue.record_response(|| start_time + elapsed);

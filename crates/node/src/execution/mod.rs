@@ -171,6 +171,7 @@ impl Executor {
     ) -> Result<Reply, Failure> {
         shard.count_request();
         if self.runtime.get_elapsed_time(shard.claim_time) < RESUMPTION_TIME {
+            self.engine.expect_burst();
             // A larger record is a blob, which is paced by itself.
             let size = request.body.len().min(64 << 10) as u64;
             Box::pin(self.context.store.pace_resumed_request(size)).await;

@@ -36,10 +36,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Waiting SQL jobs run between batches of new connections. Otherwise clients that time out and reconnect
 /// would take the whole processor of an overloaded node (journal/admission.md).
 const ACCEPT_BATCH_SIZE: u64 = 4;
-/// That applies only beyond one connection in this time, after a burst. An overload begins with a connection for each
-/// waiting request, and health checks and light tenants would wait behind those for seconds.
-const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_ACCEPT_BURST_COUNT: u32 = 16_384;
 /// Health checks must also be accepted while no thread is free for a job.
 const MAX_ACCEPT_PAUSE: Duration = Duration::from_millis(2);
 
@@ -107,27 +103,8 @@ impl Server {
     }
 }
 
-/// A leaky bucket of the accepted connections.
-struct AcceptRate {
-    empty_time: Instant,
-}
-
-impl AcceptRate {
-    fn new(now: Instant) -> Self {
-        Self { empty_time: now }
-    }
-
-    /// Returns whether the bucket is full.
-    fn record_connection(&mut self, now: Instant) -> bool {
-        let full_time = now + ACCEPT_INTERVAL * MAX_ACCEPT_BURST_COUNT;
-        self.empty_time = (self.empty_time.max(now) + ACCEPT_INTERVAL).min(full_time);
-        self.empty_time == full_time
-    }
-}
-
 async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>) {
     let router = build_routes().with_state(state.clone());
-    let mut accept_rate = AcceptRate::new(Instant::now());
     for accepted_count in 1_u64.. {
         // Connections in the backlog come first, since closing the listener would reset them.
         let stream = tokio::select! {
@@ -141,8 +118,7 @@ async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>)
                 tracing::debug!(%error, "a client connection failed");
             }
         });
-        if accept_rate.record_connection(Instant::now())
-            && accepted_count.is_multiple_of(ACCEPT_BATCH_SIZE)
+        if accepted_count.is_multiple_of(ACCEPT_BATCH_SIZE)
             && !state.config.max_refusal_delay.is_zero()
         {
             let earlier_jobs = state.runtime.run_blocking(|| ());

@@ -348,15 +348,3 @@ async fn head_that_ends_during_a_drain_is_answered() {
     let (_, response) = tokio::join!(service.serve_stream(server, 0), send_request);
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
 }
-
-#[test]
-fn only_a_lasting_flood_of_connections_is_paced() {
-    let start_time = std::time::Instant::now();
-    let mut rate = super::AcceptRate::new(start_time);
-    assert!(!(0..10_000).any(|_| rate.record_connection(start_time)));
-    let mut is_paced =
-        |time_us| rate.record_connection(start_time + Duration::from_micros(time_us));
-    assert!(!(0..20_000).any(|index| is_paced(index * 1000)));
-    assert!((0..20_000).any(|index| is_paced(20_000_000 + index * 100)));
-    assert!(!is_paced(23_000_000));
-}

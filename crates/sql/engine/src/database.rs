@@ -79,8 +79,6 @@ pub(crate) struct Database {
     pub creation_time: Duration,
     pub usage: DatabaseUsage,
     pub request_count: Counter,
-    /// The monotonic time until which the database is busy, in milliseconds.
-    pub busy_end_time_ms: AtomicU64,
     pub transaction_count: Counter,
     /// Its one permit is the write lock.
     pub writer_queue: Arc<Queue>,
@@ -120,7 +118,6 @@ impl Database {
             cancellation_signal: Notify::new(),
             streams: Mutex::default(),
             request_count: Counter::default(),
-            busy_end_time_ms: AtomicU64::new(0),
             transaction_count: Counter::default(),
         }
     }

@@ -90,8 +90,9 @@ impl Engine {
             }
             let token = CancellationToken::new();
             let supervision = self.interrupt_abandoned_job(&stream, &*volume, abandonment, &token);
+            let processor_wait = self.begin_processor_wait(&database);
             // On a saturated node, a light database would otherwise wait for a job of every busy one.
-            let has_low_priority = !stream.has_open_transaction() && database.record_job_start();
+            let has_low_priority = !stream.has_open_transaction() && processor_wait.is_busy;
             let (engine, interruption) =
                 (self.clone(), JobInterruption { token: token.clone(), eviction_class });
             let options = RunOptions {
@@ -103,7 +104,6 @@ impl Engine {
                     .get_deferral_time()
                     .filter(|_| permits.is_none()),
             };
-            let processor_wait = self.begin_processor_wait(&database);
             let run = move || {
                 drop(processor_wait);
                 let AdmittedJob { database, job, .. } = &request;

@@ -9,6 +9,8 @@ use super::policy::INTERVAL;
 
 /// A delayed queue that has grown for this long is overloaded.
 const MAX_GROWTH_TIME: Duration = Duration::from_secs(2);
+/// The same while a burst or a cold cache explains the growth. No request has then waited for a client's usual timeout.
+const MAX_EXPECTED_GROWTH_TIME: Duration = Duration::from_secs(7);
 /// It must also have grown steadily, and not only behind a few slow requests.
 const MIN_PEAK_COUNT: u32 = 8;
 
@@ -33,7 +35,8 @@ impl Growth {
         }
     }
 
-    pub fn is_sustained(&self) -> bool {
-        self.peak_time >= self.start_time + MAX_GROWTH_TIME && self.peak_count >= MIN_PEAK_COUNT
+    pub fn is_sustained(&self, is_expected: bool) -> bool {
+        let max_time = if is_expected { MAX_EXPECTED_GROWTH_TIME } else { MAX_GROWTH_TIME };
+        self.peak_time >= self.start_time + max_time && self.peak_count >= MIN_PEAK_COUNT
     }
 }

@@ -1,4 +1,4 @@
-//! Decides whether and when a request runs (journal/admission.md).
+//! Decides whether and when a request runs (journal/admission.md, journal/overload.md).
 //!
 //! A database has one writer and a few readers in the platform's queue of jobs, so databases are served in
 //! turn. Its other requests wait in its own `Queue`s, which shed an overload of the database. An overload of
@@ -10,12 +10,10 @@ mod queue;
 mod resource_policy;
 mod resources;
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_sqlite::Reservation;
 
-use self::policy::INTERVAL;
 pub(crate) use self::queue::{Permit, Queue};
 use self::resource_policy::ResourceKind;
 use self::resources::ResourceWait;
@@ -27,7 +25,7 @@ use crate::refusal::may_have_baton;
 use crate::stream::{Stream, Transaction};
 use crate::{Access, Engine, ErrorCode, SqlError, VolumeId};
 
-/// The queues of a database that fetches pages may grow for this long after its first request, as after a takeover.
+/// A database that fetches pages counts as cold for this long after its first request.
 const WARM_UP_TIME: Duration = Duration::from_secs(6);
 
 /// What a request holds from its admission to its end.
@@ -40,19 +38,6 @@ pub(crate) struct Admission {
 /// A job's wait for a page from the store.
 pub struct PageWait {
     _wait: ResourceWait,
-}
-
-impl Database {
-    /// Returns whether the database is busy: this job starts beside another request, and so did one within `INTERVAL`.
-    /// A single overlap happens to light databases too.
-    pub(crate) fn record_job_start(&self) -> bool {
-        if self.request_count.get_value() <= 1 {
-            return false;
-        }
-        let now = self.runtime.get_monotonic_time();
-        let end_time_ms = self.busy_end_time_ms.swap((now + INTERVAL).as_millis() as u64, Relaxed);
-        now < Duration::from_millis(end_time_ms)
-    }
 }
 
 impl Engine {
@@ -87,7 +72,7 @@ impl Engine {
         self.resources.get_saturation()
     }
 
-    /// Announces the requests that have waited for a new shard. They start no overload of the node.
+    /// Announces the requests that have waited for a new shard. Queues may then grow for longer.
     pub fn expect_burst(&self) {
         self.resources.expect_burst();
     }
@@ -156,7 +141,8 @@ impl Engine {
     }
 
     pub(crate) fn export_admission_gauges(&self) {
-        let (saturation, backlog) = (self.get_saturation(), self.resources.get_backlog());
+        let (saturation, backlog) =
+            (self.get_saturation(), self.resources.get_backlog(self.runtime.get_monotonic_time()));
         for (resource, wait) in
             [("processor", saturation.processor_wait), ("pages", saturation.page_wait)]
         {

@@ -25,6 +25,8 @@ pub struct NodeBacklog {
     /// Whether a resource of the node is overloaded.
     /// Every delayed queue then sheds, since one that is just over its share would take long to grow.
     pub is_overloaded: bool,
+    /// Whether the node works off the requests that have waited for its new shards.
+    pub has_burst: bool,
 }
 
 #[derive(Default)]
@@ -35,7 +37,7 @@ pub struct SheddingPolicy {
     last_departure_time: Duration,
     /// A moving average of the time in which the queue advances by one request.
     turn_time: Duration,
-    /// Growth starts no shedding before this time.
+    /// Until this time, the database's cache may be cold.
     pub warm_up_end_time: Duration,
 }
 
@@ -84,7 +86,7 @@ impl SheddingPolicy {
             return false;
         }
         let growth = Growth::record_length(self.growth.take(), length, now);
-        let has_grown = growth.is_sustained() && now >= self.warm_up_end_time;
+        let has_grown = growth.is_sustained(backlog.has_burst || now < self.warm_up_end_time);
         let exceeds_share = backlog.request_count > MAX_DELAYED_REQUEST_COUNT
             && backlog.queue_count > 1
             && length * backlog.queue_count >= backlog.request_count;
@@ -133,7 +135,7 @@ mod tests {
                 let backlog = NodeBacklog {
                     queue_count: 1,
                     request_count: queue.len(),
-                    is_overloaded: false,
+                    ..NodeBacklog::default()
                 };
                 policy.record_departure(now - arrival_time, queue.len(), backlog, now);
             }
@@ -195,8 +197,10 @@ mod tests {
         for (length, request_count, expected) in
             [(100, 10_000, true), (99, 10_000, false), (5000, 8192, false)]
         {
-            let (backlog, now) =
-                (NodeBacklog { queue_count: 100, request_count, is_overloaded: false }, INTERVAL);
+            let (backlog, now) = (
+                NodeBacklog { queue_count: 100, request_count, ..NodeBacklog::default() },
+                INTERVAL,
+            );
             let mut policy = SheddingPolicy::default();
             assert_eq!(policy.record_departure(2 * TARGET_DELAY, length, backlog, now), expected);
         }

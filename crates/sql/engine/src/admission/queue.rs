@@ -33,13 +33,16 @@ struct State {
 }
 
 impl State {
-    fn refuses_arrival(&mut self, now: Duration) -> bool {
+    fn refuses_arrival(&mut self, resources: &NodeResources, now: Duration) -> bool {
         let length = self.waiters.len();
-        self.policy.decide_refusal(self.policy.estimate_delay(length), length, now)
+        let is_refused =
+            self.policy.decide_refusal(self.policy.estimate_delay(length), length, now);
+        resources.record_queue_refusals(is_refused.into());
+        is_refused
     }
 
-    fn shed_waiters(&mut self, now: Duration) {
-        let mut next_id = 0;
+    fn shed_waiters(&mut self, resources: &NodeResources, now: Duration) {
+        let (mut next_id, initial_length) = (0, self.waiters.len());
         while self.policy.is_shedding(now)
             && let Some((&id, waiter)) =
                 self.waiters.range(next_id..).find(|(_, waiter)| waiter.may_be_shed)
@@ -52,6 +55,7 @@ impl State {
             self.waiters.remove(&id);
             next_id = id;
         }
+        resources.record_queue_refusals(initial_length - self.waiters.len());
     }
 }
 
@@ -105,13 +109,13 @@ impl Queue {
             let (sender, receiver) = oneshot::channel();
             let (id, arrival_time) =
                 (id_offset + state.next_waiter_id, self.runtime.get_monotonic_time());
-            if may_be_shed && state.refuses_arrival(arrival_time) {
+            if may_be_shed && state.refuses_arrival(&self.resources, arrival_time) {
                 drop(state);
                 return Err(self.refuse_request());
             }
             state.next_waiter_id += 1;
             state.waiters.insert(id, Waiter { sender, arrival_time, may_be_shed });
-            state.shed_waiters(arrival_time);
+            state.shed_waiters(&self.resources, arrival_time);
             (receiver, WaiterGuard(self, id))
         };
         receiver.await.map_err(|_| self.refuse_request())
@@ -121,13 +125,12 @@ impl Queue {
     pub fn check_arrival(&self) -> Result<(), SqlError> {
         let mut state = self.state.lock();
         let now = self.runtime.get_monotonic_time();
-        let is_refused = state.refuses_arrival(now);
+        let is_refused = state.refuses_arrival(&self.resources, now);
         drop(state);
         if is_refused { Err(self.refuse_request()) } else { Ok(()) }
     }
 
     fn refuse_request(&self) -> SqlError {
-        self.resources.record_queue_refusal();
         let message = format!(
             "the database gets more requests than it can run, and they wait for over \
              {TARGET_DELAY:?}; retry later"
@@ -147,16 +150,16 @@ impl Queue {
             return None;
         }
         let now = self.runtime.get_monotonic_time();
-        state.shed_waiters(now);
+        state.shed_waiters(&self.resources, now);
         let (id, waiter) = state.waiters.pop_first()?;
         // Its short wait says nothing about the delay of the others.
         if id < FIRST_ARRIVAL_ID {
             return Some(waiter);
         }
         let (delay, length) = (now.saturating_sub(waiter.arrival_time), state.waiters.len());
-        if state.policy.record_departure(delay, length, self.resources.get_backlog(), now) {
+        if state.policy.record_departure(delay, length, self.resources.get_backlog(now), now) {
             metrics::counter!("flotilla_overloads_total").increment(1);
-            state.shed_waiters(now);
+            state.shed_waiters(&self.resources, now);
         }
         let delayed_length = if state.policy.is_delayed() { length } else { 0 };
         self.resources.replace_length(&mut state.counted_length, delayed_length);

@@ -4,17 +4,23 @@
 //! The queues of the databases do not bound a request's delay: with 500 busy databases, one turn of each takes longer
 //! than `TARGET_DELAY`. So an overloaded resource admits only as many waiters as keep it busy.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::growth::Growth;
-use super::policy::{INTERVAL, TARGET_DELAY};
+use super::policy::{INTERVAL, NodeBacklog, TARGET_DELAY};
 
 /// A resource is saturated if its waits exceed their unloaded time by this much.
 pub const SATURATED_WAIT: Duration = Duration::from_millis(5);
-/// An overloaded resource has waiters for this long. A request can wait for three of its database's turns.
-const TARGET_WAIT_S: f64 = 0.01;
+/// An overloaded resource has waiters for a time in this range. It rises while they do not keep the resource busy, as when
+/// requests arrive in bursts. A request can wait for three of its database's turns.
+const TARGET_WAITS_S: RangeInclusive<f64> = 0.015..=0.1;
 /// No overload starts with a shorter backlog. That of a few hundred clients can creep up for seconds before it is constant.
 const MIN_BACKLOG_TIME_S: f64 = 0.2;
+/// Fewer refusals by the databases' queues start no overload. The queues of a fixed number of clients cause a few.
+const MIN_REFUSAL_COUNT: f64 = 32.0;
+/// A database with under half of the usage of the refused ones has this many times their limit, which outlasts a stall.
+const LIGHT_LIMIT_FACTOR: f64 = 8.0;
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// The time constant of the rates and of the mean wait.
 const AVERAGING_TIME_S: f64 = 0.5;
@@ -66,6 +72,7 @@ struct Sample {
     ended_count: u32,
     total_wait: Duration,
     max_waiter_count: usize,
+    has_had_no_waiter: bool,
     refusal_count: u32,
 }
 
@@ -86,10 +93,11 @@ pub struct ResourcePolicy {
     unloaded_wait_s: Option<f64>,
     /// The mean `Usage` of the databases of the last sample's waits.
     mean_usage: f64,
+    /// A moving average of the `Usage` of the refused requests.
+    refused_usage: f64,
     growth: Option<Growth>,
     overload_start_time: Option<Duration>,
-    /// No overload starts before this time.
-    pub burst_end_time: Duration,
+    target_wait_s: f64,
 }
 
 impl ResourcePolicy {
@@ -101,9 +109,10 @@ impl ResourcePolicy {
             load: ResourceLoad::default(),
             unloaded_wait_s: None,
             mean_usage: 1.0,
+            refused_usage: 0.0,
             growth: None,
             overload_start_time: None,
-            burst_end_time: Duration::ZERO,
+            target_wait_s: *TARGET_WAITS_S.end(),
         }
     }
 
@@ -111,81 +120,92 @@ impl ResourcePolicy {
         self.overload_start_time.is_some()
     }
 
-    pub fn begin_wait(&mut self, usage: f64) {
+    /// If the other databases alone are too much, the next sample's mean is theirs.
+    fn is_busy(&self, usage: f64) -> bool {
+        usage >= self.mean_usage / 2.0
+    }
+
+    /// Returns whether the database with `usage` is busy.
+    pub fn begin_wait(&mut self, usage: f64) -> bool {
         self.waiter_count += 1;
         self.sample.started_count += 1;
         self.sample.total_usage += usage;
         self.sample.max_waiter_count = self.sample.max_waiter_count.max(self.waiter_count);
+        self.is_busy(usage)
     }
 
     pub fn end_wait(&mut self, wait: Duration) {
         self.waiter_count -= 1;
         self.sample.ended_count += 1;
         self.sample.total_wait += wait;
+        self.sample.has_had_no_waiter |= self.waiter_count == 0;
     }
 
-    /// Returns whether a request is refused whose database would then have `usage`. Each database's limit on the
-    /// waiters is inverse to its usage. So the busy ones get equal shares, and keep the waiters below the others' limits.
-    /// Those with under half of the mean have none: if they alone are too much, the next sample's mean is theirs.
+    /// Returns whether a request is refused whose database would then have `usage`. A busy database's limit on the
+    /// waiters is inverse to its usage, so they get equal shares. The others have none.
     pub fn decide_refusal(&mut self, usage: f64) -> bool {
-        let waiter_limit = self.get_waiter_limit() * self.mean_usage / usage;
+        let factor = if usage < self.refused_usage / 2.0 { LIGHT_LIMIT_FACTOR } else { 1.0 };
+        let waiter_limit = factor * self.get_waiter_limit() * self.mean_usage / usage;
         let is_refused = self.is_overloaded()
-            && usage >= self.mean_usage / 2.0
+            && self.is_busy(usage)
             && self.waiter_count >= self.kind.get_min_waiter_count()
             && self.waiter_count as f64 >= waiter_limit;
-        self.sample.refusal_count += u32::from(is_refused);
+        if is_refused {
+            self.sample.refusal_count += 1;
+            self.refused_usage += (usage - self.refused_usage) / 32.0;
+        }
         is_refused
     }
 
-    /// Records that a database's queue has refused a request while this resource was saturated.
-    pub fn record_queue_refusal(&mut self, now: Duration) {
-        self.sample.refusal_count += 1;
-        if self.has_excess() {
-            self.start_overload(now);
-        }
-    }
-
-    /// Returns whether the latest refusals are too many for one database's burst.
-    fn has_excess(&self) -> bool {
-        let count_recent = |rate: f64, count: u32| rate * AVERAGING_TIME_S + f64::from(count);
-        count_recent(self.load.refusals_per_s, self.sample.refusal_count) * WAITS_PER_REFUSAL
-            > count_recent(self.load.waits_per_s, self.sample.ended_count) + 1.0
-    }
-
-    fn start_overload(&mut self, now: Duration) {
-        if now >= self.burst_end_time {
+    /// Records that a database's queue has refused `count` requests while this resource was saturated.
+    pub fn record_queue_refusals(&mut self, count: u32, backlog: NodeBacklog, now: Duration) {
+        self.sample.refusal_count += count;
+        if self.has_excess(MIN_REFUSAL_COUNT) && !backlog.has_burst {
             self.overload_start_time.get_or_insert(now);
         }
     }
 
+    /// Returns whether the latest refusals are at least `min_count`, and one in `WAITS_PER_REFUSAL`.
+    fn has_excess(&self, min_count: f64) -> bool {
+        let count_recent = |rate: f64, count: u32| rate * AVERAGING_TIME_S + f64::from(count);
+        let wait_count = count_recent(self.load.waits_per_s, self.sample.ended_count);
+        count_recent(self.load.refusals_per_s, self.sample.refusal_count)
+            >= min_count.max(wait_count / WAITS_PER_REFUSAL)
+    }
+
     /// The unloaded wait has a margin, with which the rate can rise.
     fn get_waiter_limit(&self) -> f64 {
-        let wait_s = 1.5 * self.unloaded_wait_s.unwrap_or(0.0) + TARGET_WAIT_S;
+        let wait_s = 1.5 * self.unloaded_wait_s.unwrap_or(0.0) + self.target_wait_s;
         (self.load.waits_per_s * wait_s).max(self.kind.get_min_waiter_count() as f64)
     }
 
-    /// Ends the sample if that is due. `queued_count` requests wait in delayed queues of their databases.
-    pub fn advance_time(&mut self, queued_count: usize, now: Duration) {
+    /// Ends the sample if that is due.
+    pub fn advance_time(&mut self, get_backlog: impl FnOnce() -> NodeBacklog, now: Duration) {
         if now < self.sample.start_time + SAMPLE_PERIOD {
             return;
         }
         let next_sample =
             Sample { start_time: now, max_waiter_count: self.waiter_count, ..Sample::default() };
         let sample = std::mem::replace(&mut self.sample, next_sample);
-        if sample.started_count > 0 {
+        let elapsed_s = (now - sample.start_time).as_secs_f64();
+        // While a backlog or a stall keeps the busy databases out, the few admitted requests are all light.
+        if f64::from(sample.started_count) > self.load.waits_per_s * elapsed_s / 2.0 {
             self.mean_usage = sample.total_usage / f64::from(sample.started_count);
         }
         let excess_wait_s = self.measure_excess_wait(&sample);
-        let elapsed_s = (now - sample.start_time).as_secs_f64();
         let share = 1.0 - (-elapsed_s / AVERAGING_TIME_S).exp();
         let load = &mut self.load;
         load.excess_wait_s += (excess_wait_s - load.excess_wait_s) * share;
         load.waits_per_s += (f64::from(sample.ended_count) / elapsed_s - load.waits_per_s) * share;
         load.refusals_per_s +=
             (f64::from(sample.refusal_count) / elapsed_s - load.refusals_per_s) * share;
-        let has_excess = self.has_excess();
+        let has_excess = self.has_excess(1.0);
         self.overload_start_time.take_if(|time| now >= *time + INTERVAL && !has_excess);
-        self.detect_overload(excess_wait_s, self.waiter_count + queued_count, now);
+        let has_slack = sample.has_had_no_waiter || excess_wait_s < SATURATED_WAIT.as_secs_f64();
+        let (min_wait_s, max_wait_s) = TARGET_WAITS_S.into_inner();
+        self.target_wait_s =
+            (self.target_wait_s * if has_slack { 1.2 } else { 0.9 }).clamp(min_wait_s, max_wait_s);
+        self.detect_overload(excess_wait_s, get_backlog(), now);
     }
 
     /// Returns 0 if no wait has ended, as in an outage of the store.
@@ -207,16 +227,22 @@ impl ResourcePolicy {
         (wait_s - *unloaded_wait_s).max(0.0)
     }
 
-    fn detect_overload(&mut self, excess_wait_s: f64, length: usize, now: Duration) {
+    fn detect_overload(&mut self, excess_wait_s: f64, backlog: NodeBacklog, now: Duration) {
+        let length = self.waiter_count + backlog.request_count;
         let delay_s = TARGET_DELAY.as_secs_f64() + self.unloaded_wait_s.unwrap_or(0.0);
         let is_delayed = excess_wait_s > SATURATED_WAIT.as_secs_f64()
             && length as f64 > self.load.waits_per_s * delay_s;
         let previous = self.growth.take();
         if is_delayed && !self.is_overloaded() {
             let growth = self.growth.insert(Growth::record_length(previous, length, now));
-            if growth.is_sustained() && length as f64 > self.load.waits_per_s * MIN_BACKLOG_TIME_S {
-                self.start_overload(now);
+            if growth.is_sustained(backlog.has_burst)
+                && length as f64 > self.load.waits_per_s * MIN_BACKLOG_TIME_S
+            {
+                self.overload_start_time = Some(now);
             }
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -15,7 +15,7 @@ use crate::{ErrorCode, SqlError};
 pub const NODE_OVERLOAD_MESSAGE: &str =
     "the node is overloaded, and refuses its busiest databases; retry later";
 /// The time in which a node works off the requests that have waited for a new shard, with a cold cache.
-const BURST_TIME: Duration = Duration::from_secs(4);
+const BURST_TIME: Duration = Duration::from_secs(6);
 /// What a refusal adds to its database's `Usage`. It takes time too, and a busy database that gets few turns must still
 /// differ from a light one.
 const REFUSAL_USAGE: f64 = 0.25;
@@ -64,6 +64,7 @@ pub(crate) struct NodeResources {
     /// and cannot cause the refusal of other databases' requests.
     queue_count: AtomicUsize,
     request_count: AtomicUsize,
+    burst_end_time_ms: AtomicU64,
 }
 
 /// Counts as a waiter until it is dropped.
@@ -71,6 +72,8 @@ pub(crate) struct ResourceWait {
     resources: Arc<NodeResources>,
     kind: ResourceKind,
     start_time: Duration,
+    /// Whether the database is among those that use the resource most.
+    pub is_busy: bool,
 }
 
 impl NodeResources {
@@ -79,7 +82,13 @@ impl NodeResources {
             policy: ResourcePolicy::new(kind).into(),
             is_overloaded: false.into(),
         });
-        Arc::new(Self { runtime, resources, queue_count: 0.into(), request_count: 0.into() })
+        Arc::new(Self {
+            runtime,
+            resources,
+            queue_count: 0.into(),
+            request_count: 0.into(),
+            burst_end_time_ms: 0.into(),
+        })
     }
 
     fn update_policy<T>(
@@ -90,7 +99,7 @@ impl NodeResources {
     ) -> T {
         let resource = &self.resources[kind as usize];
         let mut policy = resource.policy.lock();
-        policy.advance_time(self.request_count.load(Relaxed), now);
+        policy.advance_time(|| self.get_backlog(now), now);
         let output = update(&mut policy);
         resource.is_overloaded.store(policy.is_overloaded(), Relaxed);
         output
@@ -107,8 +116,8 @@ impl NodeResources {
     pub fn begin_wait(self: &Arc<Self>, kind: ResourceKind, usage: &DatabaseUsage) -> ResourceWait {
         let start_time = self.runtime.get_monotonic_time();
         let usage = usage.0.lock()[kind as usize].get_count(start_time);
-        self.update_policy(kind, start_time, |policy| policy.begin_wait(usage));
-        ResourceWait { resources: self.clone(), kind, start_time }
+        let is_busy = self.update_policy(kind, start_time, |policy| policy.begin_wait(usage));
+        ResourceWait { resources: self.clone(), kind, start_time, is_busy }
     }
 
     /// Fails if an overloaded resource has no room for a new request of the database with `usage`.
@@ -131,20 +140,18 @@ impl NodeResources {
         Ok(())
     }
 
-    pub fn record_queue_refusal(&self) {
-        if self.runtime.get_scheduling_delay() > SATURATED_WAIT {
+    pub fn record_queue_refusals(&self, count: usize) {
+        if count > 0 && self.runtime.get_scheduling_delay() > SATURATED_WAIT {
             let now = self.runtime.get_monotonic_time();
             self.update_policy(ResourceKind::Processor, now, |policy| {
-                policy.record_queue_refusal(now);
+                policy.record_queue_refusals(count as u32, self.get_backlog(now), now);
             });
         }
     }
 
     pub fn expect_burst(&self) {
-        let now = self.runtime.get_monotonic_time();
-        for kind in KINDS {
-            self.update_policy(kind, now, |policy| policy.burst_end_time = now + BURST_TIME);
-        }
+        let end_time = self.runtime.get_monotonic_time() + BURST_TIME;
+        self.burst_end_time_ms.store(end_time.as_millis() as u64, Relaxed);
     }
 
     pub fn get_saturation(&self) -> Saturation {
@@ -160,11 +167,12 @@ impl NodeResources {
         }
     }
 
-    pub fn get_backlog(&self) -> NodeBacklog {
+    pub fn get_backlog(&self, now: Duration) -> NodeBacklog {
         NodeBacklog {
             queue_count: self.queue_count.load(Relaxed),
             request_count: self.request_count.load(Relaxed),
             is_overloaded: self.is_overloaded(),
+            has_burst: now < Duration::from_millis(self.burst_end_time_ms.load(Relaxed)),
         }
     }
 

@@ -123,6 +123,9 @@ fn overloaded_node_refuses_new_streams_before_decoding() {
     // A queue that sheds still accepts two requests.
     let _writers = [(); 2].map(|()| client.open_stream().start(build_requests(&[INSERT])));
     assert_eq!(get_refusal(client.open_stream().try_send(json!("invalid"))), "OVERLOADED");
+    let is_refused =
+        |body: &str| client.engine.refuses_request(client.volume.get_id(), body.as_bytes());
+    assert!(is_refused(r#"{"baton":null}"#) && !is_refused(r#"{"baton":"a"}"#));
     assert_eq!(transaction.execute(COUNT), "0");
     client.open_database(2).create_table();
 }
@@ -214,21 +217,20 @@ fn overloaded_node_refuses_the_busiest_databases_first() {
 fn only_new_requests_of_busy_databases_have_low_priority() {
     let client = Client::with_table();
     let get_count = || client.platform.low_priority_job_count.load(Relaxed);
-    // The first overlap after a pause keeps its priority.
-    for initial_count in [0, 2] {
-        client.platform.advance_clock(Duration::from_secs(1));
-        let mut transaction = client.open_stream();
-        transaction.execute("BEGIN IMMEDIATE");
-        let waiting_writer = client.start(build_requests(&[INSERT]));
-        for added_count in [0, 1, 2] {
-            assert_eq!(count_refusals(vec![start_query(&client)]), 0);
-            assert_eq!(get_count(), initial_count + added_count);
-        }
-        assert_eq!(count_refusals(vec![start_query(&client.open_database(2))]), 0);
-        transaction.execute("COMMIT");
-        assert_eq!(count_refusals(vec![waiting_writer]), 0);
-        assert_eq!(get_count(), initial_count + 2);
+    let light_client = client.open_database(2);
+    for _ in 0..2 {
+        assert_eq!(count_refusals((0..50).map(|_| start_query(&client)).collect()), 0);
+        client.platform.advance_clock(Duration::from_millis(100));
     }
+    let mut transaction = client.open_stream();
+    transaction.execute("BEGIN IMMEDIATE");
+    let initial_count = get_count();
+    // Requests of a light database keep their priority when they overlap.
+    assert_eq!(count_refusals((0..5).map(|_| start_query(&light_client)).collect()), 0);
+    transaction.execute("COMMIT");
+    assert_eq!(get_count(), initial_count);
+    assert_eq!(count_refusals(vec![start_query(&client)]), 0);
+    assert_eq!(get_count(), initial_count + 1);
 }
 
 #[test]

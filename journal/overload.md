@@ -1,0 +1,1 @@
+# Overload: a bound on the node's waiters, and the price of a refusal
