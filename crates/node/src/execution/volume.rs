@@ -49,6 +49,8 @@ struct ShardSnapshot {
     shard: Arc<Shard>,
     /// `None` if the volume is closed, which the first read reports.
     pin: Option<Arc<VersionPin>>,
+    /// Whether it is that of a writer.
+    is_latest: bool,
     page_waits: Arc<PageWaits>,
 }
 
@@ -81,9 +83,10 @@ impl ShardVolume {
     fn create_snapshot(&self, choice: VersionChoice) -> Arc<dyn Snapshot> {
         let (context, engine, shard) =
             (self.context.clone(), self.engine.clone(), self.shard.clone());
+        let is_latest = matches!(choice, VersionChoice::Latest);
         let pin = shard.pin_version(&self.name, self.database_id, choice).ok();
         let page_waits = self.page_waits.clone();
-        Arc::new(ShardSnapshot { context, engine, shard, pin, page_waits })
+        Arc::new(ShardSnapshot { context, engine, shard, pin, is_latest, page_waits })
     }
 }
 
@@ -201,13 +204,20 @@ impl Snapshot for ShardSnapshot {
 
 impl ShardSnapshot {
     fn fetch_page(&self, version: &Version, page_number: u32) -> Result<Page, VolumeError> {
-        let runtime = &self.context.runtime;
+        let ShardContext { runtime, page_store, .. } = &*self.context;
+        let siblings = match self.is_latest {
+            true => {
+                page_store.list_missing_siblings(version, page_number, &self.page_waits.history)
+            }
+            false => Vec::new(),
+        };
         let create_fetch = || {
             let (snapshot, version) = (self.clone_without_pin(), version.clone_without_changes());
-            let runtime = runtime.clone();
+            let (runtime, siblings) = (runtime.clone(), siblings.clone());
             // It outlasts a caller that leaves, so that a repetition finds the page.
-            let read =
-                async move { snapshot.read_from_store(&version, page_number).await.map(drop) };
+            let read = async move {
+                snapshot.read_from_store(&version, page_number, &siblings).await.map(drop)
+            };
             async move { runtime.run_on(Pool::Background, read).await }.boxed()
         };
         if self.page_waits.defer_fetch(runtime.get_monotonic_time(), create_fetch) {
@@ -215,7 +225,9 @@ impl ShardSnapshot {
         }
         let volume_id = create_volume_id(&self.shard, version.database_id);
         let _page_wait = self.engine.upgrade().and_then(|engine| engine.begin_page_wait(volume_id));
-        runtime.block_on(self.read_from_store(version, page_number)).ok_or(VolumeError::Closed)?
+        runtime
+            .block_on(self.read_from_store(version, page_number, &siblings))
+            .ok_or(VolumeError::Closed)?
     }
 
     fn clone_without_pin(&self) -> Self {
@@ -226,9 +238,11 @@ impl ShardSnapshot {
         &self,
         version: &Version,
         page_number: u32,
+        siblings: &[u32],
     ) -> Result<Page, VolumeError> {
         let (ShardContext { runtime, page_store, .. }, waits) = (&*self.context, &self.page_waits);
         let start_time = runtime.get_monotonic_time();
+        page_store.prefetch_pages(version, siblings);
         match page_store.read_page(version, page_number, &waits.history).await {
             Ok(page) => {
                 waits.record_page_wait(

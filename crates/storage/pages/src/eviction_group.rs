@@ -10,6 +10,8 @@ use std::time::Duration;
 use flotilla_format::DatabaseId;
 use parking_lot::Mutex;
 
+use crate::scan::PageRing;
+
 /// The mean interval is an average over about this many requests.
 const AVERAGING_COUNT: u32 = 8;
 /// An interval counts as at most this multiple of the mean, so a database that becomes active again has its earlier rate.
@@ -28,6 +30,8 @@ pub(crate) struct EvictionGroup {
     pub cached_bytes: AtomicU64,
     /// How often all of its blocks have been evicted.
     pub eviction_count: AtomicU32,
+    /// Those of its tables that SQLite has read last, and may still have in its own cache.
+    pub interior_pages: PageRing,
     requests: Mutex<RequestTimes>,
     groups: Weak<GroupMap>,
 }
@@ -138,6 +142,7 @@ impl EvictionGroups {
                 database_id,
                 cached_bytes: 0.into(),
                 eviction_count: 0.into(),
+                interior_pages: PageRing::default(),
                 requests: RequestTimes { last_time: now, ..RequestTimes::default() }.into(),
                 groups: Arc::downgrade(&self.0),
             })

@@ -25,6 +25,7 @@ mod recent_blocks;
 mod region;
 mod round_trips;
 mod scan;
+mod siblings;
 mod slots;
 mod version;
 mod working_set;

@@ -217,7 +217,7 @@ impl PageStore {
         page: &[u8],
         history: &ReadHistory,
     ) {
-        history.scan.record_page(page_number, page);
+        history.scan.record_page(version, page_number, page);
         if let Some(region) = history.next_region.load(Ordering::Relaxed).checked_sub(1)
             && region == version.get_region(page_number)
         {

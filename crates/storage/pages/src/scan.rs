@@ -23,12 +23,30 @@ pub(crate) const MAX_WINDOW_SIZE: usize = 128;
 /// A transaction can have several scans.
 const MAX_REQUESTED_COUNT: usize = 8 * MAX_WINDOW_SIZE;
 
+/// The numbers of the pages that were read last. Most requests update it, so it has no lock.
+#[derive(Default)]
+pub(crate) struct PageRing {
+    page_numbers: [AtomicU32; INTERIOR_PAGE_COUNT],
+    insertion_count: AtomicUsize,
+}
+
+impl PageRing {
+    fn insert_page(&self, page_number: u32) {
+        if !self.list_pages().any(|number| number == page_number) {
+            let count = self.insertion_count.fetch_add(1, Relaxed);
+            self.page_numbers[count % INTERIOR_PAGE_COUNT].store(page_number, Relaxed);
+        }
+    }
+
+    fn list_pages(&self) -> impl Iterator<Item = u32> {
+        self.page_numbers.iter().map(|number| number.load(Relaxed))
+    }
+}
+
 /// What one transaction has read of its B-trees.
 #[derive(Default)]
 pub(crate) struct ScanHistory {
-    /// A ring of the last ones. Each read updates it, so it has no lock.
-    interior_pages: [AtomicU32; INTERIOR_PAGE_COUNT],
-    interior_count: AtomicUsize,
+    interior_pages: PageRing,
     has_overflow_read: AtomicBool,
     misses: Mutex<ScanMisses>,
 }
@@ -63,16 +81,20 @@ impl ScanMisses {
 }
 
 impl ScanHistory {
-    pub fn record_page(&self, page_number: u32, page: &[u8]) {
-        let Self { interior_pages, interior_count, has_overflow_read, .. } = self;
+    pub fn has_few_misses(&self) -> bool {
+        self.misses.lock().count < MIN_MISS_COUNT
+    }
+
+    pub fn record_page(&self, version: &Version, page_number: u32, page: &[u8]) {
         match BtreePage::parse(page_number, page) {
             Some(page) if page.is_leaf() => {}
-            Some(_) => {
-                let count = interior_count.load(Relaxed);
-                interior_pages[count % INTERIOR_PAGE_COUNT].store(page_number, Relaxed);
-                interior_count.store(count + 1, Relaxed);
+            Some(page) => {
+                self.interior_pages.insert_page(page_number);
+                if let Some(layer) = version.layers.first().filter(|_| page.is_table()) {
+                    layer.group.interior_pages.insert_page(page_number);
+                }
             }
-            None => has_overflow_read.store(true, Relaxed),
+            None => self.has_overflow_read.store(true, Relaxed),
         }
     }
 }
@@ -93,15 +115,8 @@ impl PageStore {
         if miss_count < MIN_MISS_COUNT || self.is_loaded_whole(&version.get_summary()) {
             return;
         }
-        // SQLite may have the parent from an earlier transaction, such as that of the previous page of a result.
-        let parents = history.interior_pages.iter().map(|number| number.load(Relaxed));
-        let mut parents = parents.chain(self.scan_parents.get(&version.database_id));
-        let Some((parent, siblings, index)) = parents.find_map(|parent| {
-            let page = self.read_cached_page(version, parent)?;
-            let children = BtreePage::parse(parent, &page)?.list_children()?;
-            let index = children.iter().position(|child| *child == page_number)?;
-            Some((parent, children, index))
-        }) else {
+        let Some((parent, siblings, index)) = self.find_parent(version, page_number, history)
+        else {
             return;
         };
         let mut misses = history.misses.lock();
@@ -121,6 +136,24 @@ impl PageStore {
                 self.store.get_runtime().spawn(Pool::Background, prefetch);
             }
         }
+    }
+
+    /// Returns the parent of a page if it is known and cached, its children, and the page's index among them.
+    pub(crate) fn find_parent(
+        self: &Arc<Self>,
+        version: &Version,
+        page_number: u32,
+        history: &ScanHistory,
+    ) -> Option<(u32, Vec<u32>, usize)> {
+        // SQLite may have the parent from an earlier transaction, such as that of the previous page of a result.
+        let earlier_pages = version.layers.first()?.group.interior_pages.list_pages();
+        let parents = history.interior_pages.list_pages().chain(earlier_pages);
+        parents.chain(self.scan_parents.get(&version.database_id)).find_map(|parent| {
+            let page = self.read_cached_page(version, parent)?;
+            let children = BtreePage::parse(parent, &page)?.list_children()?;
+            let index = children.iter().position(|child| *child == page_number)?;
+            Some((parent, children, index))
+        })
     }
 
     async fn prefetch_leaf(
@@ -143,7 +176,11 @@ impl PageStore {
     }
 
     /// A read of the page reports any error.
-    async fn prefetch_page(self: &Arc<Self>, version: &Version, page_number: u32) -> Option<Page> {
+    pub(crate) async fn prefetch_page(
+        self: &Arc<Self>,
+        version: &Version,
+        page_number: u32,
+    ) -> Option<Page> {
         self.read_page(version, page_number, &ReadHistory::default()).await.ok()
     }
 }
