@@ -49,10 +49,14 @@ impl<'a> BtreePage<'a> {
         (0..count).map(move |index| self.bytes.get(read_u16(self.bytes, start + 2 * index)?..))
     }
 
+    /// Returns `None` for a leaf.
+    pub fn find_last_child(self) -> Option<u32> {
+        read_u32(self.bytes, self.header_offset + 8).filter(|_| !self.is_leaf())
+    }
+
     /// Returns the children of an interior page in the order of their keys, or `None` if it is a leaf or damaged.
     pub fn list_children(self) -> Option<Vec<u32>> {
-        let last_child =
-            read_u32(self.bytes, self.header_offset + 8).filter(|_| !self.is_leaf())?;
+        let last_child = self.find_last_child()?;
         self.list_cells().map(|cell| read_u32(cell?, 0)).chain([Some(last_child)]).collect()
     }
 

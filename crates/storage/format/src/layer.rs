@@ -155,6 +155,10 @@ impl LayerBuilder {
         }
     }
 
+    pub fn copy_index(&self) -> LayerIndex {
+        LayerIndex(self.index.0.clone())
+    }
+
     pub fn add_page(&mut self, page_number: u32, page: &[u8]) {
         compress_block(&[], page, |compressed| {
             let bytes = if compressed.len() < page.len() { compressed } else { page };

@@ -13,6 +13,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
+use crate::decoded_pages::DecodedPages;
 use crate::disk::{Disk, SLOT_BYTES};
 use crate::disk_cache::DiskCache;
 use crate::disk_writes::UnwrittenBlock;
@@ -23,7 +24,7 @@ use crate::pack_writer::SNAPSHOT_BUFFER_BYTES;
 use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
 use crate::recent_blocks::RecentBlocks;
 use crate::scan::MAX_WINDOW_SIZE;
-use crate::{CacheDevice, Layer, Page};
+use crate::{CacheDevice, Layer};
 
 /// The memory that a cache needs for an entry, apart from its value.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
@@ -33,7 +34,7 @@ const MAX_INDEX_EIGHTHS: u64 = 3;
 /// The pages get what the indexes leave of this many eighths. The rest is for recent blocks.
 const DECODED_EIGHTHS: u64 = 6;
 /// Their division is computed again once this fraction of their memory is in new indexes.
-const RESIZE_DIVISOR: u64 = 128;
+pub(crate) const RESIZE_DIVISOR: u64 = 128;
 /// For about 10,000 databases.
 const MISS_HISTORY_BYTES: u64 = 1 << 20;
 /// With less, prefetched blocks evict each other, and without a disk every page costs a fetch.
@@ -61,10 +62,6 @@ pub struct CacheConfig {
     pub disk_bytes: u64,
 }
 
-pub(crate) type PageKey = (DatabaseId, u32);
-/// A page as of one layer that has it. Its hash is no identity, since tenants choose the bytes. The layer is not
-/// part of the key, so that a newer image replaces an older one.
-pub(crate) type CachedPage = (PackPosition, Page);
 /// A pack, and the offset of a layer or block in it.
 pub(crate) type PackPosition = (PackId, u32);
 
@@ -83,7 +80,7 @@ impl<K, V> Weighter<K, V> for Weigher<V> {
 pub struct PageStore {
     /// On `Pool::Background`.
     pub(crate) store: Store,
-    pub(crate) pages: Cache<PageKey, CachedPage>,
+    pub(crate) pages: DecodedPages,
     pub(crate) indexes: Cache<PackPosition, Arc<LayerIndex>>,
     /// The memory of `pages` and `indexes` together.
     decoded_bytes: u64,
@@ -125,7 +122,7 @@ impl PageStore {
         let reserve_bytes = (config.disk_bytes / 32).max((BLOCK_BYTES + SLOT_BYTES) as u64);
         let page_store = Arc::new(Self {
             store,
-            pages: create_cache(decoded_bytes, 4096, |(_, page)| page.len() as u64),
+            pages: DecodedPages::new(decoded_bytes),
             indexes: create_cache(
                 config.memory_bytes / 8 * MAX_INDEX_EIGHTHS,
                 2048,
@@ -192,7 +189,7 @@ impl PageStore {
     /// Returns the bytes in use in memory and on disk.
     pub fn get_usage(&self) -> CacheConfig {
         CacheConfig {
-            memory_bytes: self.pages.weight()
+            memory_bytes: self.pages.get_used_bytes()
                 + self.indexes.weight()
                 + self.recent_blocks.lock().get_used_bytes(),
             disk_bytes: self.disk_cache.get_used_bytes(),
@@ -204,7 +201,7 @@ fn get_index_size(index: &Arc<LayerIndex>) -> u64 {
     (index.0.capacity() * size_of::<LayerPage>()) as u64
 }
 
-fn create_cache<K: Eq + Hash, V: Clone>(
+pub(crate) fn create_cache<K: Eq + Hash, V: Clone>(
     capacity_bytes: u64,
     typical_entry_bytes: u64,
     get_size: fn(&V) -> u64,

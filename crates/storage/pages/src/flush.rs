@@ -1,6 +1,11 @@
 //! Writes a version's changed pages as new layers. It reads nothing from the store and cannot fail, so
 //! freeing memory depends only on uploads.
 
+use std::sync::Arc;
+
+use flotilla_btree::BtreePage;
+
+use crate::decoded_pages::is_structural_page;
 use crate::layer::get_region_layers;
 use crate::region::RegionPages;
 use crate::{Layer, Layers, PackWriter, Page, PageStore, Version};
@@ -14,19 +19,38 @@ impl PageStore {
         (page_bytes as f64 * *self.compression_ratio.lock()) as u64
     }
 
-    /// Keeps those `pages` of the new `layer` in memory whose older images are there, since reads have needed them.
+    /// Keeps in memory those `pages` of the new `layer` that are structural or among `last_leaves`, and those whose
+    /// older images are there.
     fn update_cached_pages(
         &self,
         version: &Version,
         layer: &Layer,
         pages: Vec<(u32, Option<Page>)>,
+        last_leaves: &[u32],
     ) {
         layer.page_filter.set_pages(pages.iter().map(|(number, _)| *number));
         for (page_number, image) in pages {
             let Some(image) = image else { continue };
-            let key = (version.database_id, page_number);
-            drop(self.pages.replace(key, (layer.get_position(), image), true));
+            let (key, position) = ((version.database_id, page_number), layer.get_position());
+            if last_leaves.contains(&page_number)
+                || is_structural_page(version, page_number, &image)
+            {
+                self.pages.insert_page(key, position, image, true);
+            } else {
+                self.pages.replace_page(key, position, image);
+            }
         }
+    }
+
+    /// Returns the last children of the tables' recent interior pages, among which are the leaves that inserts append to.
+    fn list_last_leaves(self: &Arc<Self>, version: &Version) -> Vec<u32> {
+        let layer =
+            version.layers.first().filter(|_| !version.is_small() && !crate::toggle("NO_STRUCT"));
+        let parents = layer.into_iter().flat_map(|layer| layer.group.interior_pages.list_pages());
+        let find_last_child = |parent| {
+            BtreePage::parse(parent, &self.read_cached_page(version, parent)?)?.find_last_child()
+        };
+        parents.filter_map(find_last_child).collect()
     }
 
     fn record_flush(&self, page_bytes: usize, layer_bytes: u32) {
@@ -46,6 +70,7 @@ impl PackWriter<'_> {
         layers_transaction_id: u64,
     ) -> Layers {
         let mut new_layers = Vec::with_capacity(layers.len() + 1);
+        let last_leaves = self.get_page_store().list_last_leaves(version);
         for region in 0..version.get_region_count() {
             let mut pages = RegionPages::new(version, region);
             pages.add_changed_pages(self.get_page_store(), layers_transaction_id);
@@ -57,11 +82,15 @@ impl PackWriter<'_> {
                 let permit = self.reserve_memory(2 * page_bytes).await;
                 let images = pages.list_pages();
                 let builder = pages.encode().await;
+                // A miss of the index would precede that of a page.
+                let index = (!version.is_small() && !crate::toggle("NO_STRUCT"))
+                    .then(|| Arc::new(builder.copy_index()));
                 let layer = self
                     .add_database_layer(Some(version.database_id), region, builder, Some(permit))
                     .await;
                 self.get_page_store().record_flush(page_bytes, layer.reference.length);
-                self.get_page_store().update_cached_pages(version, &layer, images);
+                self.get_page_store().update_cached_pages(version, &layer, images, &last_leaves);
+                index.inspect(|index| self.get_page_store().cache_index(&layer, index));
                 new_layers.push(layer);
             }
             new_layers.extend_from_slice(kept_layers);

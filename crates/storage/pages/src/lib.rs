@@ -6,6 +6,7 @@
 mod blocks;
 mod cache;
 mod changed_pages;
+mod decoded_pages;
 mod device;
 mod disk;
 mod disk_cache;
@@ -30,6 +31,15 @@ mod slots;
 mod version;
 mod working_set;
 
+pub(crate) fn toggle(name: &str) -> bool {
+    static NAMES: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .map(|v| v.0)
+            .filter(|n| n.starts_with("NO_") || n.starts_with("X_"))
+            .collect()
+    });
+    NAMES.iter().any(|n| n == name)
+}
 pub use cache::{CacheConfig, PageError, PageStore};
 pub use device::{CacheDevice, Extent, NoCacheDevice};
 pub use disk_index::has_disk_index;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use flotilla_format::{DatabaseEntry, LayerBuilder, LayerRef};
+use flotilla_format::{DatabaseEntry, LayerBuilder, LayerIndex, LayerPage, LayerRef};
 
-use crate::layer::get_region_layers;
+use crate::layer::{get_region_layers, list_page_layers};
 use crate::region::RegionPages;
 use crate::{Layer, Layers, PackWriter, PageError, PageStore, Version};
 
@@ -29,6 +29,8 @@ pub struct Merge {
 
 /// The pages of a `Merge`, which are in no pack yet.
 pub struct MergedLayer {
+    /// Whether its database is.
+    is_small: bool,
     transaction_id: u64,
     old_layers: Vec<Arc<Layer>>,
     builder: Option<LayerBuilder>,
@@ -108,7 +110,8 @@ impl Merge {
         }
         let builder = if pages.get_page_count() > 0 { Some(pages.encode().await) } else { None };
         let transaction_id = self.version.transaction_id;
-        Ok(MergedLayer { transaction_id, old_layers: self.layers, builder, read_error })
+        let is_small = self.version.is_small();
+        Ok(MergedLayer { is_small, transaction_id, old_layers: self.layers, builder, read_error })
     }
 }
 
@@ -119,13 +122,38 @@ impl MergedLayer {
         let old_layers: Vec<_> = self.old_layers.iter().map(|layer| layer.reference).collect();
         let mut new_layer = None;
         if let Some(builder) = self.builder {
+            let index = (!self.is_small && !crate::toggle("NO_STRUCT"))
+                .then(|| Arc::new(builder.copy_index()));
             let layer = new_layer.insert(
                 writer.add_database_layer(database_id, old_layers[0].region, builder, None).await,
             );
+            index.inspect(|index| {
+                writer.get_page_store().record_merge(&self.old_layers, layer, index)
+            });
             metrics::counter!("flotilla_merged_bytes_total")
                 .increment(layer.reference.length.into());
         }
         Replacement { transaction_id: self.transaction_id, old_layers, new_layer }
+    }
+}
+
+impl PageStore {
+    /// Keeps the `index` of the merged `layer` in memory, and the structural pages of `old_layers` valid.
+    fn record_merge(&self, old_layers: &[Arc<Layer>], layer: &Layer, index: &Arc<LayerIndex>) {
+        self.cache_index(layer, index);
+        let Some(database_id) = layer.group.database_id else { return };
+        for &LayerPage { page_number, .. } in &index.0 {
+            // An image as of an older layer may be outdated.
+            if let Some(source) =
+                list_page_layers(old_layers, layer.reference.region, page_number).next()
+            {
+                self.pages.record_merge(
+                    (database_id, page_number),
+                    source.get_position(),
+                    layer.get_position(),
+                );
+            }
+        }
     }
 }
 

@@ -138,7 +138,11 @@ impl PageStore {
         } else if self.store.is_takeover_window_full() {
             blocks.clear();
         } else {
-            blocks.retain(|block| block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0]));
+            // With the structural pages in memory, this round trip would precede that of the request's leaf.
+            let is_needed = !self.has_first_page(&layers[0]) || crate::toggle("NO_SKIP");
+            blocks.retain(|block| {
+                is_needed && block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0])
+            });
             self.record_miss(version, TransactionMisses::default());
         }
         // A read of the page reports any error.
@@ -151,6 +155,13 @@ impl PageStore {
             drop(permits);
         });
         Some(LoadGuard { _sender: sender })
+    }
+
+    fn has_first_page(&self, layer: &Layer) -> bool {
+        layer
+            .group
+            .database_id
+            .is_some_and(|id| self.pages.get_page((id, 1), layer.get_position()).is_some())
     }
 
     /// Returns the size up to which a database is fetched whole, which saves round trips at the cost of bytes.

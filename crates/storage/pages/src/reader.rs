@@ -10,6 +10,7 @@ use flotilla_store::TrafficClass::Awaited;
 use futures::FutureExt;
 
 use crate::blocks::{BLOCK_BYTES, Block, get_block_count};
+use crate::decoded_pages::is_structural_page;
 use crate::layer::list_page_layers;
 use crate::version::PageContent;
 use crate::{Layer, Page, PageError, PageStore, ReadHistory, Version};
@@ -43,8 +44,7 @@ impl PageStore {
     }
 
     fn get_layer_page(&self, version: &Version, layer: &Layer, page_number: u32) -> Option<Page> {
-        let (position, page) = self.pages.get(&(version.database_id, page_number))?;
-        (position == layer.get_position()).then_some(page)
+        self.pages.get_page((version.database_id, page_number), layer.get_position())
     }
 
     /// For a page that is not cached. It may read the disk, so call it from a blocking job or from `Pool::Background`.
@@ -126,7 +126,9 @@ impl PageStore {
             for diff in diffs.iter().rev() {
                 diff.apply(Arc::make_mut(&mut page).as_mut_slice())?;
             }
-            self.pages.insert((version.database_id, page_number), (result_position, page.clone()));
+            let is_structural = is_structural_page(version, page_number, &page);
+            let key = (version.database_id, page_number);
+            self.pages.insert_page(key, result_position, page.clone(), is_structural);
             return Ok(page);
         }
         Err(PageError::Missing(page_number))
@@ -200,7 +202,10 @@ impl PageStore {
         self.refetch_small_database(&version.layers);
         let block = Block { layer: layer.clone(), index: range.start / BLOCK_BYTES };
         // The rest of the block would delay the replays and misses that wait for the link.
-        if self.store.is_takeover_window_full()
+        if (self.store.is_takeover_window_full()
+            || crate::toggle("X_EXACT")
+                && !version.is_small()
+                && !self.is_loaded_whole(&version.get_summary()))
             && !history.is_scan()
             && !self.fetches.lock().contains_key(&block.get_position())
         {

@@ -38,7 +38,7 @@ impl PageRing {
         }
     }
 
-    fn list_pages(&self) -> impl Iterator<Item = u32> {
+    pub fn list_pages(&self) -> impl Iterator<Item = u32> {
         self.page_numbers.iter().map(|number| number.load(Relaxed))
     }
 }

@@ -21,7 +21,7 @@ impl PageStore {
     ) -> Vec<u32> {
         let is_needed = history.scan.has_few_misses()
             && !self.store.is_takeover_window_full()
-            && std::env::var_os("NO_SIBLINGS").is_none();
+            && !crate::toggle("NO_SIBLINGS");
         let Some((parent, children, index)) =
             is_needed.then(|| self.find_parent(version, page_number, &history.scan)).flatten()
         else {
