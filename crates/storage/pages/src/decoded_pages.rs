@@ -36,7 +36,6 @@ pub(crate) struct DecodedPages {
 /// A small database has none, since one round trip fetches all of it. The first pages are the roots of the tables.
 pub(crate) fn is_structural_page(version: &Version, page_number: u32, page: &[u8]) -> bool {
     !version.is_small()
-        && !crate::toggle("NO_STRUCT")
         && (page_number as usize * page.len() <= BLOCK_BYTES.max(page.len())
             || BtreePage::parse(page_number, page)
                 .is_some_and(|page| !page.is_leaf() || !page.is_table()))

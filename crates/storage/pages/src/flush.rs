@@ -44,8 +44,7 @@ impl PageStore {
 
     /// Returns the last children of the tables' recent interior pages, among which are the leaves that inserts append to.
     fn list_last_leaves(self: &Arc<Self>, version: &Version) -> Vec<u32> {
-        let layer =
-            version.layers.first().filter(|_| !version.is_small() && !crate::toggle("NO_STRUCT"));
+        let layer = version.layers.first().filter(|_| !version.is_small());
         let parents = layer.into_iter().flat_map(|layer| layer.group.interior_pages.list_pages());
         let find_last_child = |parent| {
             BtreePage::parse(parent, &self.read_cached_page(version, parent)?)?.find_last_child()
@@ -83,8 +82,7 @@ impl PackWriter<'_> {
                 let images = pages.list_pages();
                 let builder = pages.encode().await;
                 // A miss of the index would precede that of a page.
-                let index = (!version.is_small() && !crate::toggle("NO_STRUCT"))
-                    .then(|| Arc::new(builder.copy_index()));
+                let index = (!version.is_small()).then(|| Arc::new(builder.copy_index()));
                 let layer = self
                     .add_database_layer(Some(version.database_id), region, builder, Some(permit))
                     .await;

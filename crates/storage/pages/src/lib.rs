@@ -31,15 +31,6 @@ mod slots;
 mod version;
 mod working_set;
 
-pub(crate) fn toggle(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .map(|v| v.0)
-            .filter(|n| n.starts_with("NO_") || n.starts_with("X_"))
-            .collect()
-    });
-    NAMES.iter().any(|n| n == name)
-}
 pub use cache::{CacheConfig, PageError, PageStore};
 pub use device::{CacheDevice, Extent, NoCacheDevice};
 pub use disk_index::has_disk_index;

@@ -29,8 +29,7 @@ pub struct Merge {
 
 /// The pages of a `Merge`, which are in no pack yet.
 pub struct MergedLayer {
-    /// Whether its database is.
-    is_small: bool,
+    has_small_database: bool,
     transaction_id: u64,
     old_layers: Vec<Arc<Layer>>,
     builder: Option<LayerBuilder>,
@@ -110,8 +109,14 @@ impl Merge {
         }
         let builder = if pages.get_page_count() > 0 { Some(pages.encode().await) } else { None };
         let transaction_id = self.version.transaction_id;
-        let is_small = self.version.is_small();
-        Ok(MergedLayer { is_small, transaction_id, old_layers: self.layers, builder, read_error })
+        let has_small_database = self.version.is_small();
+        Ok(MergedLayer {
+            has_small_database,
+            transaction_id,
+            old_layers: self.layers,
+            builder,
+            read_error,
+        })
     }
 }
 
@@ -122,8 +127,7 @@ impl MergedLayer {
         let old_layers: Vec<_> = self.old_layers.iter().map(|layer| layer.reference).collect();
         let mut new_layer = None;
         if let Some(builder) = self.builder {
-            let index = (!self.is_small && !crate::toggle("NO_STRUCT"))
-                .then(|| Arc::new(builder.copy_index()));
+            let index = (!self.has_small_database).then(|| Arc::new(builder.copy_index()));
             let layer = new_layer.insert(
                 writer.add_database_layer(database_id, old_layers[0].region, builder, None).await,
             );

@@ -139,7 +139,7 @@ impl PageStore {
             blocks.clear();
         } else {
             // With the structural pages in memory, this round trip would precede that of the request's leaf.
-            let is_needed = !self.has_first_page(&layers[0]) || crate::toggle("NO_SKIP");
+            let is_needed = !self.has_first_page(&layers[0]);
             blocks.retain(|block| {
                 is_needed && block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0])
             });

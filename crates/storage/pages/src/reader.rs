@@ -202,10 +202,7 @@ impl PageStore {
         self.refetch_small_database(&version.layers);
         let block = Block { layer: layer.clone(), index: range.start / BLOCK_BYTES };
         // The rest of the block would delay the replays and misses that wait for the link.
-        if (self.store.is_takeover_window_full()
-            || crate::toggle("X_EXACT")
-                && !version.is_small()
-                && !self.is_loaded_whole(&version.get_summary()))
+        if self.store.is_takeover_window_full()
             && !history.is_scan()
             && !self.fetches.lock().contains_key(&block.get_position())
         {

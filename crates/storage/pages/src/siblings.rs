@@ -19,13 +19,10 @@ impl PageStore {
         page_number: u32,
         history: &ReadHistory,
     ) -> Vec<u32> {
-        let is_needed = history.scan.has_few_misses()
-            && !self.store.is_takeover_window_full()
-            && !crate::toggle("NO_SIBLINGS");
+        let is_needed = history.scan.has_few_misses() && !self.store.is_takeover_window_full();
         let Some((parent, children, index)) =
             is_needed.then(|| self.find_parent(version, page_number, &history.scan)).flatten()
         else {
-            metrics::counter!("flotilla_x_no_parent_total").increment(1);
             return Vec::new();
         };
         // The small entries of an index rarely cause a balance.
