@@ -76,6 +76,11 @@ impl DecodedPages {
         })
     }
 
+    /// Returns whether page 1 of a large database is cached, as of any layer: that of a snapshot may not be published yet.
+    pub fn has_first_page(&self, database_id: DatabaseId) -> bool {
+        self.structural_pages.contains_key(&(database_id, 1))
+    }
+
     pub fn insert_page(
         &self,
         key: PageKey,

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use flotilla_btree::BtreePage;
+use flotilla_btree::{BtreePage, read_u32};
 
 use crate::decoded_pages::is_structural_page;
 use crate::layer::get_region_layers;
@@ -12,6 +12,8 @@ use crate::{Layer, Layers, PackWriter, Page, PageStore, Version};
 
 /// `PageStore::compression_ratio` is an average over about this many bytes of pages.
 const AVERAGING_BYTES: f64 = 64e6;
+/// In the header of SQLite's file.
+const FREELIST_TRUNK_OFFSET: usize = 32;
 
 impl PageStore {
     /// Returns the expected size of `page_bytes` of changed pages in layers.
@@ -19,20 +21,20 @@ impl PageStore {
         (page_bytes as f64 * *self.compression_ratio.lock()) as u64
     }
 
-    /// Keeps in memory those `pages` of the new `layer` that are structural or among `last_leaves`, and those whose
+    /// Keeps in memory those `pages` of the new `layer` that are structural or among `append_pages`, and those whose
     /// older images are there.
     fn update_cached_pages(
         &self,
         version: &Version,
         layer: &Layer,
         pages: Vec<(u32, Option<Page>)>,
-        last_leaves: &[u32],
+        append_pages: &[u32],
     ) {
         layer.page_filter.set_pages(pages.iter().map(|(number, _)| *number));
         for (page_number, image) in pages {
             let Some(image) = image else { continue };
             let (key, position) = ((version.database_id, page_number), layer.get_position());
-            if last_leaves.contains(&page_number)
+            if append_pages.contains(&page_number)
                 || is_structural_page(version, page_number, &image)
             {
                 self.pages.insert_page(key, position, image, true);
@@ -42,14 +44,21 @@ impl PageStore {
         }
     }
 
-    /// Returns the last children of the tables' recent interior pages, among which are the leaves that inserts append to.
-    fn list_last_leaves(self: &Arc<Self>, version: &Version) -> Vec<u32> {
-        let layer = version.layers.first().filter(|_| !version.is_small());
-        let parents = layer.into_iter().flat_map(|layer| layer.group.interior_pages.list_pages());
+    /// Returns the structural pages that only other pages identify: the freelist's trunk, and the last children of the
+    /// tables' recent interior pages, among which are the leaves that inserts append to.
+    fn list_append_pages(self: &Arc<Self>, version: &Version) -> Vec<u32> {
+        if version.is_small() {
+            return Vec::new();
+        }
+        let layer = version.layers.first().into_iter();
+        let parents = layer.flat_map(|layer| layer.group.interior_pages.list_pages());
         let find_last_child = |parent| {
             BtreePage::parse(parent, &self.read_cached_page(version, parent)?)?.find_last_child()
         };
-        parents.filter_map(find_last_child).collect()
+        let trunk = self
+            .read_cached_page(version, 1)
+            .and_then(|page| read_u32(&page, FREELIST_TRUNK_OFFSET));
+        parents.filter_map(find_last_child).chain(trunk).collect()
     }
 
     fn record_flush(&self, page_bytes: usize, layer_bytes: u32) {
@@ -69,7 +78,7 @@ impl PackWriter<'_> {
         layers_transaction_id: u64,
     ) -> Layers {
         let mut new_layers = Vec::with_capacity(layers.len() + 1);
-        let last_leaves = self.get_page_store().list_last_leaves(version);
+        let append_pages = self.get_page_store().list_append_pages(version);
         for region in 0..version.get_region_count() {
             let mut pages = RegionPages::new(version, region);
             pages.add_changed_pages(self.get_page_store(), layers_transaction_id);
@@ -87,7 +96,7 @@ impl PackWriter<'_> {
                     .add_database_layer(Some(version.database_id), region, builder, Some(permit))
                     .await;
                 self.get_page_store().record_flush(page_bytes, layer.reference.length);
-                self.get_page_store().update_cached_pages(version, &layer, images, &last_leaves);
+                self.get_page_store().update_cached_pages(version, &layer, images, &append_pages);
                 index.inspect(|index| self.get_page_store().cache_index(&layer, index));
                 new_layers.push(layer);
             }

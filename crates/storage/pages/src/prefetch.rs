@@ -139,7 +139,8 @@ impl PageStore {
             blocks.clear();
         } else {
             // With the structural pages in memory, this round trip would precede that of the request's leaf.
-            let is_needed = !self.has_first_page(&layers[0]);
+            let is_needed = (layers.first().and_then(|layer| layer.group.database_id))
+                .is_none_or(|id| !self.pages.has_first_page(id));
             blocks.retain(|block| {
                 is_needed && block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0])
             });
@@ -155,13 +156,6 @@ impl PageStore {
             drop(permits);
         });
         Some(LoadGuard { _sender: sender })
-    }
-
-    fn has_first_page(&self, layer: &Layer) -> bool {
-        layer
-            .group
-            .database_id
-            .is_some_and(|id| self.pages.get_page((id, 1), layer.get_position()).is_some())
     }
 
     /// Returns the size up to which a database is fetched whole, which saves round trips at the cost of bytes.

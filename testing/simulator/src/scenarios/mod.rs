@@ -360,6 +360,8 @@ pub enum Scenario {
     AgedLoad,
     /// A drifting active set on almost three times the disk cache.
     DriftOnFullCache,
+    /// Updates of random rows on many times the caches.
+    UpdatesBeyondCaches,
     /// 1,500 updates queue for one database that exceeds the caches.
     QueueOfColdUpdates,
     /// A database is overwritten while its merges cannot download.
@@ -944,6 +946,7 @@ impl Scenario {
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,
             Self::AgedLoad => limited_links::run_aged_load().await,
             Self::DriftOnFullCache => limited_links::run_drifting_load_on_full_cache().await,
+            Self::UpdatesBeyondCaches => limited_links::run_updates_beyond_the_caches().await,
             Self::QueueOfColdUpdates => limited_links::run_queue_of_cold_updates().await,
             Self::WritesAheadOfMerges => compaction::run_writes_ahead_of_merges().await,
             Self::ScanOfScatteredPages => compaction::run_scan_of_scattered_pages().await,

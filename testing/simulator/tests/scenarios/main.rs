@@ -103,6 +103,11 @@ fn compaction_keeps_up_beside_cache_misses() {
 }
 
 #[test]
+fn commit_waits_for_one_miss_at_most() {
+    assert_seeds_pass(Scenario::UpdatesBeyondCaches, 2);
+}
+
+#[test]
 fn active_databases_stay_in_a_full_cache() {
     assert_seeds_pass(Scenario::DriftOnFullCache, 1);
 }

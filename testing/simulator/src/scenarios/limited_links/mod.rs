@@ -1,6 +1,7 @@
 //! Steady load and recovery when bytes take time: each node has a limited link to the store.
 
 mod aging;
+mod cache_misses;
 mod dataset;
 mod fault_sequence;
 mod full_cache;
@@ -10,6 +11,7 @@ pub mod takeover_times;
 use std::time::Duration;
 
 pub use self::aging::{run_aged_load, run_queue_of_cold_updates};
+pub use self::cache_misses::run_updates_beyond_the_caches;
 pub use self::fault_sequence::run_fault_sequence;
 pub use self::full_cache::run_drifting_load_on_full_cache;
 use self::load::{CLIENT_TIMEOUT, LoadConfig, SLOW_COMMIT_TIME, run_under_load};
