@@ -312,7 +312,13 @@ impl Shard {
         }
         self.drop_unlogged_commits(database);
         self.log_database_usage(&mut state, id);
-        self.log_change(&mut state, name, id, Change::Delete, receipt);
+        let (unix_time_ms, record) =
+            (self.context.get_deletion_time_ms(), self.create_record(name, id, Change::Delete));
+        self.log_record(&mut state, Record { unix_time_ms, receipt, ..record });
+        let ShardState { contents, unlogged_usage, .. } = &mut *state;
+        if let Some(late_report) = &mut unlogged_usage.late_report {
+            late_report.record_deletions(&contents.deletions[contents.deletions.len() - 1..]);
+        }
         Ok(())
     }
 

@@ -153,7 +153,6 @@ impl Shard {
             let mut usage =
                 find_reported_usage(report, shard.id, checkpoint).cloned().unwrap_or_default();
             usage.0.retain(|id, _| !deleted_ids.contains(id));
-            usage.remove_deleted(&state.contents.deletions);
             for (id, (name, mut totals)) in usage.0 {
                 totals += increments.get(&id).copied().unwrap_or_default();
                 state

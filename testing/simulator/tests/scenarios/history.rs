@@ -79,11 +79,8 @@ fn database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a deletion by a slow clock expires early")]
 fn deletion_by_a_slow_clock_stays_in_the_history() {
-    let failure_count =
-        count_failures(Scenario::DeletionBySlowClock, 2, "the deleted database has expired");
-    assert_eq!(failure_count, 0, "known issue: a deletion by a slow clock expires early");
+    assert_seeds_pass(Scenario::DeletionBySlowClock, 2);
 }
 
 #[test]

@@ -78,6 +78,15 @@ impl ShardContext {
         store_time_ms > time_ms.midpoint(last_time_ms)
     }
 
+    /// A deletion expires by its time. So it gets the store's if that and the cluster's horizon both show that this
+    /// node's clock is behind. The store's alone may be ahead, and would then move the deletion past later changes.
+    pub(crate) fn get_deletion_time_ms(&self) -> u64 {
+        let (policy, time_ms) = (self.get_backup_policy(), self.get_unix_time_ms());
+        let is_behind = time_ms < policy.horizon_ms + policy.get_retention().as_millis() as u64;
+        let store_time = self.store.get_server_time().filter(|_| is_behind);
+        time_ms.max(store_time.map_or(0, |time| time.as_millis() as u64))
+    }
+
     /// Sets the start time in the `manifest` of a claim if the shard's snapshots have no history, as after an upgrade
     /// or a recovery. A policy with a start time says that for all shards.
     pub(crate) fn start_history(&self, manifest: &mut Manifest) {
