@@ -11,8 +11,14 @@ One such stream on each of 2,000 databases did the same to a node.
 
 **Test.** `refusal_frees_the_memory_that_its_stream_can_restore` failed before.
 
-**Open.** The first refusal still happens: in the second case, other tenants recovered, but 2 of 2,000 requests were still refused after 76 s.
-A silent stream keeps its memory for 60 s. `idle_stream_with_a_pragma_causes_no_refusal` is expected to fail.
+That left the first refusal, and a silent stream kept its memory for 60 s: 2 of 2,000 requests were still refused after 76 s.
+
+**Second fix.** The same memory is now freed before the stream's next request, and by the check of idle streams every 250 ms, while its database is short of memory. That is the case above half of
+its limit, or above half of its base memory while the burst pool may refuse it. The release after a refusal is gone.
+
+**Tests.** `idle_stream_with_a_pragma_causes_no_refusal` was expected to fail, and replaces the test above. `silent_stream_frees_the_memory_that_other_streams_need` is new. The run with 2,000 databases was not repeated.
+
+**Cost**, not measured: in that state, such a stream opens a connection for each request. Another stream can still be refused for up to 250 ms.
 
 ## Statements of a pooled connection
 

@@ -112,6 +112,7 @@ impl Engine {
             Ok(stream) => stream,
             Err(error) => return job.reject(self, &database, &error),
         };
+        drop(stream.release_restorable_memory(&database));
         if job.plan.is_stream_close && stream.connection.is_none() {
             // It makes no call into SQLite, so it needs no thread and joins no queue.
             return execution::run_to_end(self, &database, &job, stream, committer);

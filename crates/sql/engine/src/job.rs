@@ -74,7 +74,7 @@ impl Job {
         &self,
         engine: &Engine,
         database: &Database,
-        mut stream: Option<Stream>,
+        stream: Option<Stream>,
         error: SqlError,
     ) -> Result<SqlOutcome, SqlError> {
         let Some(baton) = &self.baton else { return Err(error) };
@@ -91,12 +91,6 @@ impl Job {
         };
         if let Some(statement_error) = statement_error {
             return self.reject(engine, database, &statement_error);
-        }
-        // Each retry renews the stream, which would keep the memory that causes the refusal.
-        if let (Some(stream), SqlError::Refused { code: ErrorCode::OutOfMemory, .. }) =
-            (&mut stream, &error)
-        {
-            stream.release_restorable_memory();
         }
         // The baton stays valid, since other clients keep theirs after an HTTP error.
         let now = database.runtime.get_monotonic_time();

@@ -127,13 +127,19 @@ impl Stream {
         self.connection.is_some() || !self.stored_sql.is_empty()
     }
 
-    /// Drops the connection if `session` has all of its state, and otherwise most compiled statements.
-    pub fn release_restorable_memory(&mut self) {
-        if self.is_autocommit() && !self.has_temporary_objects {
-            (self.connection, self.permit) = (None, None);
-        } else if let Some(connection) = &self.connection {
-            connection.trim_statement_cache();
+    /// Call it between requests. While `database` is short of memory, it returns the connection for the caller to drop if
+    /// `session` has all of its state, and otherwise drops most compiled statements.
+    pub fn release_restorable_memory(&mut self, database: &Database) -> Option<Connection> {
+        let connection = self.connection.as_ref()?;
+        if !database.account.needs_idle_memory() {
+            return None;
         }
+        if !self.is_autocommit() || self.has_temporary_objects {
+            connection.trim_statement_cache();
+            return None;
+        }
+        self.permit = None;
+        self.connection.take()
     }
 
     pub fn abort_transaction(&mut self, code: &'static str, reason: &str) {

@@ -171,6 +171,7 @@ impl StreamTable {
                 return Some(entry.last_use_time) > eviction_time;
             };
             garbage.connections.extend(stream.enforce_timeouts(database, config, now));
+            garbage.connections.extend(stream.release_restorable_memory(database));
             true
         });
     }

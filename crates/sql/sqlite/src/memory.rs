@@ -192,6 +192,12 @@ impl MemoryAccount {
             || self.budget.burst_pool.get_used_bytes() > self.budget.limits.burst_pool_bytes / 2
     }
 
+    /// Returns whether the database's next request may find no memory, unless its idle streams free theirs.
+    pub fn needs_idle_memory(&self) -> bool {
+        self.get_statement_cache_limit() == 0
+            || self.get_used_bytes() > self.budget.limits.max_bytes_per_database / 2
+    }
+
     /// Returns the size up to which a pooled connection may bring compiled statements. While the burst pool may refuse
     /// the database, they must leave half of its base memory to its requests.
     pub(crate) fn get_statement_cache_limit(&self) -> usize {

@@ -425,6 +425,11 @@ fn known_issue_full_database_can_delete_full_text_rows() {
 fn create_client_without_burst_memory(sql: &str) -> Client {
     let mut client = create_client_with_little_memory();
     client.execute_error("SELECT length(randomblob(20000000))");
+    fill_statement_cache_and_burst_pool(&mut client, sql);
+    client
+}
+
+fn fill_statement_cache_and_burst_pool(client: &mut Client, sql: &str) {
     client.execute(sql);
     for index in 0..50 {
         client.execute(&format!("SELECT {index}, {} FROM items", ["*"; 250].join(",")));
@@ -433,27 +438,30 @@ fn create_client_without_burst_memory(sql: &str) -> Client {
         let sql = "CREATE TABLE t AS SELECT zeroblob(100000) FROM generate_series(1, 110)";
         client.open_database(database_id).execute_all(&["BEGIN", sql]);
     }
-    client
 }
 
 #[test]
-fn refusal_frees_the_memory_that_its_stream_can_restore() {
+fn idle_stream_with_a_pragma_causes_no_refusal() {
     for (setup, query) in [
         ("PRAGMA analysis_limit = 400", "PRAGMA analysis_limit"),
         ("CREATE TEMP TABLE notes AS SELECT 400", "SELECT * FROM notes"),
     ] {
-        let mut client = create_client_without_burst_memory(setup);
-        assert_eq!(get_refusal(client.try_send(build_requests(&[query]))), "OUT_OF_MEMORY");
-        assert_eq!(client.execute(query), "400");
+        assert_eq!(create_client_without_burst_memory(setup).execute(query), "400");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: an idle stream keeps its compiled statements")]
-fn idle_stream_with_a_pragma_causes_no_refusal() {
-    let mut client = create_client_without_burst_memory("PRAGMA analysis_limit = 400");
-    let result = client.try_send(build_requests(&[COUNT]));
-    assert!(result.is_ok(), "known issue: an idle stream keeps its compiled statements");
+fn silent_stream_frees_the_memory_that_other_streams_need() {
+    let mut client = create_client_with_little_memory();
+    fill_statement_cache_and_burst_pool(&mut client, "PRAGMA analysis_limit = 400");
+    client.open_stream().execute_error("SELECT length(randomblob(20000000))");
+    // Less than the time for which the database is throttled.
+    let mut steps = [Duration::from_millis(250); 20].into_iter();
+    wait_until(|| {
+        client.platform.advance_clock(steps.next().unwrap_or_default());
+        client.open_stream().try_send(build_requests(&[COUNT])).is_ok()
+    });
+    assert_eq!(client.execute("PRAGMA analysis_limit"), "400");
 }
 
 #[test]
