@@ -15,6 +15,7 @@ use crate::cache::PackPosition;
 use crate::disk::DiskBlock;
 use crate::eviction_group::{EvictionGroup, RetentionCost};
 use crate::prefetch::WHOLE_FETCH_BYTES;
+use crate::standby_factor::StandbyFactor;
 
 /// An eviction ranks all layers, so it frees this fraction of the capacity at once.
 const EVICTION_DIVISOR: u64 = 64;
@@ -56,6 +57,7 @@ impl CachedLayer {
 
 pub(crate) struct DiskCache {
     pub capacity_bytes: u64,
+    pub standby_factor: StandbyFactor,
     layers: RwLock<BTreeMap<PackPosition, CachedLayer>>,
     used_bytes: AtomicU64,
     /// The size of all blocks that were ever inserted, which orders their uses.
@@ -69,6 +71,7 @@ impl DiskCache {
     pub fn new(capacity_bytes: u64) -> Self {
         Self {
             capacity_bytes,
+            standby_factor: StandbyFactor::default(),
             layers: RwLock::default(),
             used_bytes: 0.into(),
             written_bytes: 0.into(),
@@ -92,17 +95,21 @@ impl DiskCache {
         self.capacity_bytes / PROTECTION_DIVISOR / 2
     }
 
+    fn compute_cost(&self, group: &EvictionGroup, byte_count: u64, now: Duration) -> RetentionCost {
+        let factor = if group.is_standby() { self.standby_factor.compute_value(now) } else { 1.0 };
+        factor * group.compute_retention_cost(byte_count, now)
+    }
+
     /// Returns whether a standby should keep a copy of `group`, which has `byte_count` now, up to date.
     pub fn is_worth_updating(&self, group: &EvictionGroup, byte_count: u64, now: Duration) -> bool {
         2 * group.get_cached_bytes() >= byte_count
-            && group.compute_retention_cost(byte_count, now) < *self.max_cost.lock()
+            && self.compute_cost(group, byte_count, now) < *self.max_cost.lock()
     }
 
     /// Returns whether `group` would stay cached with a size of `byte_count`.
     pub fn has_room_for(&self, group: &EvictionGroup, byte_count: u64, now: Duration) -> bool {
         byte_count <= group.get_cached_bytes() + self.get_free_bytes()
-            || ADMISSION_FACTOR * group.compute_retention_cost(byte_count, now)
-                < *self.max_cost.lock()
+            || ADMISSION_FACTOR * self.compute_cost(group, byte_count, now) < *self.max_cost.lock()
     }
 
     /// Counts as a use of the block.
@@ -203,7 +210,7 @@ impl DiskCache {
         let target_bytes = self.capacity_bytes - self.capacity_bytes / EVICTION_DIVISOR;
         let mut ranking = Vec::new();
         self.visit_layers(|position, CachedLayer { group, .. }| {
-            let cost = group.compute_retention_cost(group.get_cached_bytes(), now);
+            let cost = self.compute_cost(group, group.get_cached_bytes(), now);
             ranking.push((cost, group.database_id, position));
         });
         ranking.sort_unstable_by(|left, right| {

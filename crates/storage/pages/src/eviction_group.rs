@@ -16,8 +16,6 @@ use crate::scan::PageRing;
 const AVERAGING_COUNT: u32 = 8;
 /// An interval counts as at most this multiple of the mean, so a database that becomes active again has its earlier rate.
 const MAX_INTERVAL_FACTOR: u32 = 4;
-/// A standby's copy serves requests only after a takeover, so they count as this many times rarer.
-const STANDBY_INTERVAL_FACTOR: u32 = 64;
 
 /// Bytes times seconds: what the cache spends on one hit.
 pub(crate) type RetentionCost = f64;
@@ -66,7 +64,7 @@ impl RequestTimes {
     /// The longer a database has been idle, the longer it is likely to stay so.
     fn predict_interval(&self, now: Duration) -> Duration {
         match self.owner_interval {
-            Some(interval) => interval.saturating_mul(STANDBY_INTERVAL_FACTOR),
+            Some(interval) => interval,
             None if self.is_scanned => now.saturating_sub(self.last_time),
             None => self.mean_interval.unwrap_or_default() + now.saturating_sub(self.last_time),
         }
@@ -96,9 +94,11 @@ impl EvictionGroup {
     /// Call it on a node that does not own the database, with its owner's `predict_interval`.
     pub fn set_owner_interval(&self, interval: Duration, is_standby: bool, now: Duration) {
         let mut requests = self.requests.lock();
-        // It is a peer's value.
-        let interval = interval.min(Duration::from_secs(u32::MAX.into()));
         (requests.last_time, requests.owner_interval) = (now, is_standby.then_some(interval));
+    }
+
+    pub fn is_standby(&self) -> bool {
+        self.requests.lock().owner_interval.is_some()
     }
 
     /// Call it when this node is about to own the database.

@@ -28,6 +28,7 @@ mod round_trips;
 mod scan;
 mod siblings;
 mod slots;
+mod standby_factor;
 mod version;
 mod working_set;
 

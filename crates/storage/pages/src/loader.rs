@@ -54,6 +54,10 @@ impl TransactionMisses {
         (self.count, self.last_region) = (self.count + 1, region);
     }
 
+    pub fn is_first(&self) -> bool {
+        self.count == 1
+    }
+
     pub fn is_scan(&self) -> bool {
         self.count >= MIN_MISS_COUNT
     }

@@ -101,6 +101,7 @@ impl PageStore {
     ) -> Option<LoadGuard> {
         let layer = version.layers.first()?;
         layer.group.record_request(self.get_time());
+        self.disk_cache.standby_factor.record_request();
         let find_new_count = || {
             let count = layer.group.eviction_count.load(Ordering::Relaxed);
             (count != layer.loaded_eviction_count.load(Ordering::Relaxed)).then_some(count)
@@ -125,6 +126,7 @@ impl PageStore {
         if blocks.is_empty() {
             return None;
         }
+        self.disk_cache.standby_factor.record_miss();
         let size: usize = blocks.iter().map(Block::get_length).sum();
         let is_whole = || is_small && size <= self.get_whole_fetch_bytes();
         let min_count =
@@ -238,6 +240,9 @@ impl PageStore {
     ) {
         let series = &mut history.misses.lock().series;
         series.record_miss(region);
+        if series.is_first() {
+            self.disk_cache.standby_factor.record_miss();
+        }
         let next_region = series.predict_next_region().map_or(0, |next| next.wrapping_add(1));
         history.next_region.store(next_region, Ordering::Relaxed);
         self.record_miss(&version.get_summary(), *series);
