@@ -6,6 +6,7 @@ mod link;
 mod log_buckets;
 mod network;
 mod platform;
+mod processor;
 mod scratch_disk;
 mod store;
 mod store_request;
@@ -19,6 +20,7 @@ pub use log_buckets::{
 };
 pub use network::{Network, NetworkProfile};
 pub use platform::{EXTENSIBLE_REQUEST_TIMEOUT, SimulatedPlatform, get_true_unix_time};
+pub use processor::ProcessorProfile;
 pub use scratch_disk::SimulatedScratchDisk;
 pub use store::{Store, StoreProfile};
 pub use store_request::{Method, StoreRequest};

@@ -2,9 +2,11 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
-use flotilla_runtime::{Platform, Pool};
+use flotilla_runtime::{Platform, Pool, ProcessorTimes};
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
+use super::processor::{Processor, ProcessorProfile};
 use crate::executor::{self, ProcessId, random};
 
 /// The Unix time at which every run starts.
@@ -26,6 +28,8 @@ pub struct SimulatedPlatform {
     pub process: ProcessId,
     wall_clock_error_ms: AtomicI64,
     is_request_timeout_extended: AtomicBool,
+    /// Without one, jobs take no time.
+    processor: Mutex<Option<Processor>>,
 }
 
 impl SimulatedPlatform {
@@ -34,12 +38,17 @@ impl SimulatedPlatform {
             process,
             wall_clock_error_ms: AtomicI64::new(0),
             is_request_timeout_extended: AtomicBool::new(false),
+            processor: Mutex::default(),
         }
     }
 
     /// Makes later timers of `EXTENSIBLE_REQUEST_TIMEOUT` last `EXTENDED_REQUEST_TIMEOUT`.
     pub fn extend_request_timeout(&self) {
         self.is_request_timeout_extended.store(true, Ordering::Relaxed);
+    }
+
+    pub fn set_processor(&self, profile: ProcessorProfile) {
+        self.processor.lock().get_or_insert_with(|| Processor::new(profile)).set_profile(profile);
     }
 
     pub fn set_wall_clock_error(&self, error_ms: i64) {
@@ -58,7 +67,19 @@ impl Platform for SimulatedPlatform {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        executor::spawn_job(self.process, job);
+        let (process, delay) =
+            (self.process, self.processor.lock().as_mut().map(Processor::enqueue_job));
+        match delay {
+            None => executor::spawn_job(process, job),
+            Some(delay) => process.spawn(async move {
+                process.sleep(delay).await;
+                executor::spawn_job(process, job);
+            }),
+        }
+    }
+
+    fn read_processor_times(&self) -> Option<ProcessorTimes> {
+        self.processor.lock().as_mut().map(Processor::read_times)
     }
 
     fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
