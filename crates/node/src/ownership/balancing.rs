@@ -98,7 +98,8 @@ impl Balancer {
             let offered_load = self.loads.lock().record_work(works, interval);
             self.loads.lock().record_pressure(store.is_backlog_awaited(), is_delayed, interval);
             if let Some(times) = self.runtime.read_processor_times() {
-                let has_new_shard = shards.iter().any(|shard| shard.claim_time >= start_time);
+                let has_new_shard = shards.iter().any(|shard| shard.claim_time >= start_time)
+                    || !self.cluster.get_view().get_failed_members().is_empty();
                 let saturation = engine.get_saturation();
                 self.record_capacity(Sample {
                     interval,
@@ -177,8 +178,9 @@ impl Balancer {
         placement
     }
 
+    /// Returns whether arriving shards need this node's link or processor.
     pub(super) fn is_filling(&self) -> bool {
-        self.is_filling.load(Ordering::Relaxed)
+        self.is_filling.load(Ordering::Relaxed) || self.capacity.lock().is_recovering()
     }
 
     async fn balance_shards(self: Arc<Self>) {

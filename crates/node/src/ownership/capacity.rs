@@ -19,6 +19,8 @@ const OVERLOAD_TIME: Duration = Duration::from_secs(3);
 const STARVATION_EVIDENCE: Duration = Duration::from_millis(1500);
 /// For this time the node relies on a limit that it has met beside idle cores, and keeps a shard that it took as relief.
 pub(super) const LIMIT_RETENTION: Duration = Duration::from_secs(600);
+/// The requests that have waited for new shards need the processor for up to this time.
+const RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// Each change of the weight makes standbys fetch shards, so the weight must be this far off, for this long.
 const WEIGHT_TOLERANCE: f64 = 1.7;
 const WEIGHT_EVIDENCE: Duration = Duration::from_secs(5);
@@ -30,6 +32,7 @@ pub(super) struct Sample {
     pub saturation: Saturation,
     pub offered_load: f64,
     /// A new shard brings a replay and the requests that have waited for it. They show no lack of capacity.
+    /// A takeover that is under way counts too.
     pub has_new_shard: bool,
 }
 
@@ -40,6 +43,8 @@ pub(super) struct CapacityMeter {
     last_times: Option<ProcessorTimes>,
     latest: Capacity,
     average: Capacity,
+    is_refusing: bool,
+    recovery_end_time: Duration,
     busy_time: Duration,
     starved_time: Duration,
     /// The end of the overload, and the load that the node served at its start.
@@ -77,6 +82,7 @@ impl CapacityMeter {
 
         let is_full = idle_cores < BUSY_IDLE_SHARE * (used_cores + idle_cores);
         let is_busy = saturation.is_refusing || is_full && saturation.processor_wait >= BUSY_WAIT;
+        self.is_refusing = saturation.is_refusing;
         self.starved_time = match is_busy && self.latest.is_starved() {
             true => self.starved_time + interval,
             false => Duration::ZERO,
@@ -96,8 +102,14 @@ impl CapacityMeter {
             self.unusable_cores = Some((now + LIMIT_RETENTION, idle_cores));
         }
         if has_new_shard {
-            self.wrong_weight_time = Duration::ZERO;
+            (self.wrong_weight_time, self.recovery_end_time) =
+                (Duration::ZERO, now + RECOVERY_TIME);
         }
+    }
+
+    /// Returns whether new shards leave this node no processor time for work that can wait.
+    pub fn is_recovering(&self) -> bool {
+        self.time < self.recovery_end_time && self.latest.idle_cores < self.latest.used_cores / 2.0
     }
 
     /// Returns whether other processes have most of this node's processor, and its requests wait for that.
@@ -118,7 +130,7 @@ impl CapacityMeter {
             None => Capacity {
                 served_load: average.served_load,
                 used_cores: average.used_cores,
-                idle_cores: idle_cores.max(0.0),
+                idle_cores: if self.is_refusing { 0.0 } else { idle_cores.max(0.0) },
                 ..capacity
             },
         }

@@ -95,7 +95,8 @@ impl CapacityModel {
     }
 
     fn get_spare_load(self, receiver: &Usage) -> f64 {
-        (self.get_max_load(receiver, RELIEF_RESERVE) - receiver.load).max(0.0)
+        let load = receiver.load.max(receiver.capacity.served_load.into());
+        (self.get_max_load(receiver, RELIEF_RESERVE) - load).max(0.0)
     }
 
     /// Returns the load that `donor` should give, as far as `receiver` has room for it.
