@@ -201,3 +201,10 @@ A first attempt had pointed all nodes at one process of each store, which ran ou
 
 **Answer: no.** On these machines the last databases needed 10-12 s, and in the first run more. Survivors with their cores needed 4-5 s. Fifteen nodes carry the load, but the ten that remain have no reserve for a host that starves one, which happened in all three runs.
 Forty nodes had needed over 7 s, too. No smaller cluster was tried.
+
+## The loss of a zone, with a reserve and full caches
+
+**Question.** With [placement by measured capacity](measured-capacity.md), does every database commit within 5 s of a zone's silence, without a failed commit through a survivor, at 60,000 commits a second on 400,000 databases
+whose pages exceed the caches? And how does 0.5.0 do on the same machines? One machine is saturated by that load, and six local nodes of one core say little about the 0.6 GB that each lost node leaves to replay.
+
+**Size.** Fifteen nodes of 8 cores used half of them, so ten survivors would use 67-75%. But their hosts took 1-3 cores of half of them, which makes that over 90%. Eighteen are the next size with three equal zones.

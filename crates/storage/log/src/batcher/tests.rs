@@ -165,6 +165,16 @@ fn large_batch_that_shares_a_full_link_is_not_repeated_before_it_can_have_ended(
     );
 }
 
+#[test]
+fn batch_in_a_growing_queue_waits_for_twice_the_latest_latency() {
+    let mut batcher = create_batcher(INTERVAL, 0);
+    append_entry(&mut batcher, 10_000, 0);
+    take_batch(&mut batcher, 3).unwrap();
+    batcher.set_latencies(Latencies { recent: Duration::from_millis(300), ..LATENCIES });
+    batcher.last_latency = Duration::from_millis(800);
+    assert_eq!((3..).find(|now_ms| take_batch(&mut batcher, *now_ms).is_some()), Some(1603));
+}
+
 /// Returns the number of batches and the longest wait in the second half of 6 s of `gap_ms` gaps.
 fn measure_steady_load(gap_ms: u64) -> (u64, u64) {
     let mut batcher = create_batcher(4 * INTERVAL, 0);
