@@ -8,7 +8,7 @@ import argparse
 import csv
 import json
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -40,15 +40,11 @@ def read_commits(path: Path) -> list[Commit]:
 
 def reduce_samples(path: Path, lost_nodes: set[int]) -> dict[str, Any]:
     commits = read_commits(path)
-    last_responses: dict[int, float] = defaultdict(float)
-    for commit in commits:
-        if commit.node in lost_nodes and commit.outcome == "Success":
-            last_responses[commit.node] = max(last_responses[commit.node], commit.end_s)
-    fault_s, last_fault_s = min(last_responses.values()), max(last_responses.values())
+    fault_s = max(c.end_s for c in commits if c.node in lost_nodes and c.outcome == "Success")
     commits = sorted(commit for commit in commits if commit.node not in lost_nodes)
     first_commits: dict[str, Commit] = {}
     for commit in commits:
-        if last_fault_s <= commit.start_s < fault_s + DETECTION_TIME_S:
+        if fault_s <= commit.start_s < fault_s + DETECTION_TIME_S:
             first_commits.setdefault(commit.database, commit)
     windows = []
     for start_s, end_s in pairwise(WINDOW_EDGES_S):
@@ -56,9 +52,9 @@ def reduce_samples(path: Path, lost_nodes: set[int]) -> dict[str, Any]:
         latencies = (math.ceil(math.log(c.end_s - c.start_s, BUCKET_RATIO)) for c in window)
         outcomes = Counter(commit.outcome for commit in window)
         windows.append({"latencies": Counter(latencies), "outcomes": outcomes})
-    waits = [c for c in first_commits.values() if c.end_s > last_fault_s + DETECTION_TIME_S]
+    waits = [c for c in first_commits.values() if c.end_s > fault_s + DETECTION_TIME_S]
     return {
-        "fault_times_s": [fault_s, last_fault_s],
+        "fault_time_s": fault_s,
         "windows": windows,
         "first_commit_times_s": [c.end_s - fault_s for c in waits if c.outcome == "Success"],
         "failed_first_commit_count": sum(commit.outcome != "Success" for commit in waits),
@@ -75,7 +71,7 @@ def compute_percentile_ms(latencies: Counter[str], share: float) -> float:
 
 
 def print_tables(summaries: list[dict[str, Any]]) -> None:
-    print("The nodes stopped answering at", *summaries[0]["fault_times_s"])
+    print("The nodes stopped answering at", summaries[0]["fault_time_s"])
     print("from (s)  commits  p50 (ms)  p90 (ms)  p99 (ms)  failed")
     for index, start_s in enumerate(WINDOW_EDGES_S[:-1]):
         latencies, outcomes = (

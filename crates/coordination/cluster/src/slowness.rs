@@ -111,9 +111,7 @@ impl HealthMonitor {
             probation = if slow_time < relapse_end { next_probation } else { LONG_TIMEOUT };
             while own.is_slow() && runtime.get_elapsed_time(slow_time) < probation {
                 runtime.sleep(MAX_TIMEOUT).await;
-                let is_starved = own.state.lock().capacity.is_starved();
-                if is_starved && self.has_peer_with_processor() || self.is_slower_than_peers().await
-                {
+                if self.is_starved() || self.is_slower_than_peers().await {
                     slow_time = runtime.get_monotonic_time();
                 }
             }
@@ -151,8 +149,10 @@ impl HealthMonitor {
         }
     }
 
-    fn has_peer_with_processor(&self) -> bool {
-        self.directory.get_view().list_usages().iter().any(|peer| peer.capacity.has_processor())
+    fn is_starved(&self) -> bool {
+        let capacity = self.directory.own.state.lock().capacity;
+        let peers = self.directory.get_view().list_usages();
+        peers.iter().any(|peer| capacity.is_starved_beside(&peer.capacity))
     }
 
     fn drain_slow_node(&self, cause: Slowness) {

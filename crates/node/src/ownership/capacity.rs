@@ -11,6 +11,9 @@ const AVERAGING_TIME: Duration = Duration::from_secs(5);
 /// The node is busy while its requests wait for this long, and less than this fraction of its processor is idle.
 const BUSY_WAIT: Duration = Duration::from_millis(2);
 const BUSY_IDLE_SHARE: f32 = 0.1;
+/// Or while its host takes this fraction of the time in which its cores have work. Jobs then start at once on idle
+/// cores, and wait in the middle, as do the log and the checkpoints.
+const BUSY_STOLEN_SHARE: f32 = 0.4;
 /// It is overloaded after this much more busy time than other time. Time with refusals counts twice.
 const OVERLOAD_EVIDENCE: Duration = Duration::from_secs(4);
 /// It then asks for relief for this time, with the capacity that it has measured before any shard has left.
@@ -63,6 +66,11 @@ impl CapacityMeter {
         let (now, core_count) = (self.time, times.core_count as f32);
         let used_cores = times.used.saturating_sub(last_times.used).div_duration_f32(interval);
         let idle_cores = times.idle.saturating_sub(last_times.idle).div_duration_f32(interval);
+        // A host takes cores only while they have work, so further load would lose the same fraction.
+        let stolen_time = times.stolen.saturating_sub(last_times.stolen);
+        let active_time = stolen_time + times.busy.saturating_sub(last_times.busy);
+        let stolen_share = stolen_time.div_duration_f32(active_time.max(interval));
+        let idle_cores = idle_cores * (1.0 - stolen_share);
         let idle_cores = idle_cores.min(core_count - used_cores).max(0.0);
         let previous_load = self.latest.served_load;
         self.latest = Capacity {
@@ -81,7 +89,9 @@ impl CapacityMeter {
         average.processor_share += (latest.processor_share - average.processor_share) * share;
 
         let is_full = idle_cores < BUSY_IDLE_SHARE * (used_cores + idle_cores);
-        let is_busy = saturation.is_refusing || is_full && saturation.processor_wait >= BUSY_WAIT;
+        let is_busy = saturation.is_refusing
+            || is_full && saturation.processor_wait >= BUSY_WAIT
+            || stolen_share >= BUSY_STOLEN_SHARE;
         self.is_refusing = saturation.is_refusing;
         self.starved_time = match is_busy && self.latest.is_starved() {
             true => self.starved_time + interval,
@@ -205,6 +215,23 @@ mod tests {
             record_samples(&mut meter, count, [0.25, 0.75], Saturation::default(), false);
             assert!((meter.get_capacity().idle_cores - expected_cores).abs() < 0.01);
         }
+    }
+
+    #[test]
+    fn node_whose_host_takes_its_cores_is_overloaded_beside_idle_ones() {
+        let mut meter = CapacityMeter::default();
+        for count in 0..9 {
+            let [used, idle, stolen] = [2, 2, 4].map(|cores| INTERVAL * cores * count);
+            meter.record_sample(Sample {
+                interval: INTERVAL,
+                times: ProcessorTimes { used, idle, busy: used, stolen, core_count: 8 },
+                saturation: Saturation::default(),
+                offered_load: 1000.0,
+                has_new_shard: false,
+            });
+        }
+        let capacity = meter.get_capacity();
+        assert!(capacity.is_overloaded && capacity.processor_share < 0.34, "{capacity:?}");
     }
 
     #[test]

@@ -12,6 +12,9 @@ pub struct ProcessorTimes {
     pub used: Duration,
     /// Of all processors on which it may run.
     pub idle: Duration,
+    /// In which those have run any process, and in which their host has kept them from it.
+    pub busy: Duration,
+    pub stolen: Duration,
     /// How many of those it may use at once.
     pub core_count: usize,
 }

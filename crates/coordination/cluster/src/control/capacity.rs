@@ -13,9 +13,10 @@ const RELIEF_UTILIZATION: f64 = 0.75;
 const RETURN_MARGIN: f64 = 0.15;
 /// A member with little load mostly forwards, so its own cost of a request counts up to this multiple of the mean.
 const MAX_COST_RATIO: f64 = 4.0;
-/// A member is starved below the first `processor_share`, if the others are above the second.
+/// A member is starved below this `processor_share`, beside peers that have this much more. They may lack some too,
+/// as beside a proxy, and nodes on one machine lack the same.
 const STARVED_SHARE: f32 = 0.5;
-const NORMAL_SHARE: f32 = 0.75;
+const STARVED_SHARE_DIFFERENCE: f32 = 0.35;
 /// Further load costs this fraction of the mean, since it adds no forwarding, and fills the same batches.
 const MARGINAL_COST: f64 = 2.0 / 3.0;
 /// They must warm within one timeout.
@@ -45,8 +46,8 @@ impl Capacity {
         self.core_count > 0.0 && self.processor_share < STARVED_SHARE
     }
 
-    pub(crate) fn has_processor(&self) -> bool {
-        self.processor_share >= NORMAL_SHARE
+    pub(crate) fn is_starved_beside(&self, peer: &Self) -> bool {
+        self.is_starved() && peer.processor_share >= self.processor_share + STARVED_SHARE_DIFFERENCE
     }
 }
 
@@ -141,7 +142,7 @@ impl CapacityModel {
 
 /// Returns whether the `peers` that have their processors can take all load of `own`.
 pub fn has_replacement(own: &Usage, mut peers: Vec<Usage>) -> bool {
-    peers.retain(|peer| peer.capacity.has_processor());
+    peers.retain(|peer| own.capacity.is_starved_beside(&peer.capacity));
     let model = CapacityModel::new(&[&peers[..], &[*own]].concat());
     !peers.is_empty()
         && peers.iter().map(|peer| model.get_spare_load(peer)).sum::<f64>() >= own.load
@@ -218,6 +219,7 @@ mod tests {
     #[test]
     fn starved_member_is_replaced_only_by_peers_that_have_processors_and_room() {
         let (own, idle, busy) = (create_usage(500.0), create_usage(0.0), create_usage(850.0));
+        let own = Usage { capacity: Capacity { processor_share: 0.3, ..own.capacity }, ..own };
         let capacity = Capacity { processor_share: 0.6, ..idle.capacity };
         let peer_lists =
             [vec![idle], vec![busy; 4], vec![busy; 2], vec![Usage { capacity, ..idle }]];
