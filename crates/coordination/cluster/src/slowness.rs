@@ -113,6 +113,11 @@ impl HealthMonitor {
                 runtime.sleep(MAX_TIMEOUT).await;
                 if self.is_starved() || self.is_slower_than_peers().await {
                     slow_time = runtime.get_monotonic_time();
+                } else if self.has_overloaded_peer()
+                    && runtime.get_elapsed_time(slow_time) > 2 * MAX_TIMEOUT
+                {
+                    // A relapse costs less than the refusals of peers that need this node.
+                    break;
                 }
             }
             own.update_state(|state| state.slowness = None);
@@ -147,6 +152,11 @@ impl HealthMonitor {
         if self.directory.own.is_accepting() && self.may_drain() {
             self.drain_slow_node(Slowness::Entry);
         }
+    }
+
+    fn has_overloaded_peer(&self) -> bool {
+        let peers = self.directory.get_view().list_usages();
+        peers.iter().any(|peer| peer.is_saturated || peer.capacity.is_overloaded)
     }
 
     fn is_starved(&self) -> bool {

@@ -18,7 +18,7 @@ const BUSY_STOLEN_SHARE: f32 = 0.4;
 const OVERLOAD_EVIDENCE: Duration = Duration::from_secs(4);
 /// It then asks for relief for this time, with the capacity that it has measured before any shard has left.
 const OVERLOAD_TIME: Duration = Duration::from_secs(3);
-/// It is starved once it has been busy for this time while other processes had most of its processor.
+/// It is starved once its requests have waited for this time while other processes had most of its processor.
 const STARVATION_EVIDENCE: Duration = Duration::from_millis(1500);
 /// For this time the node relies on a limit that it has met beside idle cores, and keeps a shard that it took as relief.
 pub(super) const LIMIT_RETENTION: Duration = Duration::from_secs(600);
@@ -89,11 +89,11 @@ impl CapacityMeter {
         average.processor_share += (latest.processor_share - average.processor_share) * share;
 
         let is_full = idle_cores < BUSY_IDLE_SHARE * (used_cores + idle_cores);
-        let is_busy = saturation.is_refusing
-            || is_full && saturation.processor_wait >= BUSY_WAIT
-            || stolen_share >= BUSY_STOLEN_SHARE;
+        let has_waits = saturation.is_refusing || is_full && saturation.processor_wait >= BUSY_WAIT;
+        // A host's load passes within seconds, so it costs the node only its busy shards.
+        let is_busy = has_waits || stolen_share >= BUSY_STOLEN_SHARE;
         self.is_refusing = saturation.is_refusing;
-        self.starved_time = match is_busy && self.latest.is_starved() {
+        self.starved_time = match has_waits && self.latest.is_starved() {
             true => self.starved_time + interval,
             false => Duration::ZERO,
         };
