@@ -6,12 +6,12 @@ use std::time::Duration;
 use flotilla_checker::{OperationKind, Outcome};
 use futures::future::join_all;
 
+use super::script::{require_success, run_script};
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::ProcessorProfile;
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
-use super::script::{require_success, run_script};
 
 const DATABASE_COUNT: usize = 240;
 const READS_PER_SECOND_AND_NODE: u32 = 250;
@@ -69,6 +69,24 @@ pub async fn run_takeover_beside_busy_node() -> Result<(), Failure> {
         require(gains[WEAK_NODE] * 3 < gains[1].min(gains[2]), || {
             format!("the survivors have claimed {gains:?} orphans")
         })
+    })
+    .await
+}
+
+/// A node has been starved for a moment, and its peers then cannot carry its load. It must not wait for its probation.
+pub async fn run_overload_during_probation() -> Result<(), Failure> {
+    run_loaded_cluster(3, async |cluster| {
+        let get_shard_count = || cluster.machines[WEAK_NODE].get_shard_count();
+        cluster.set_processor(WEAK_NODE, ProcessorProfile { share: 0.125, ..USUAL_PROFILE });
+        cluster.add_pending_operations(cluster.start_reads(PERIOD / 2).await);
+        require(get_shard_count() == 0, || "the starved node has shards".to_owned())?;
+        cluster.set_processor(WEAK_NODE, USUAL_PROFILE);
+        let job_time = USUAL_PROFILE.job_time.mul_f64(1.6);
+        for index in [1, 2] {
+            cluster.set_processor(index, ProcessorProfile { job_time, ..USUAL_PROFILE });
+        }
+        cluster.add_pending_operations(cluster.start_reads(2 * PERIOD).await);
+        require(get_shard_count() > 0, || "the recovered node has no shard after 20 s".to_owned())
     })
     .await
 }

@@ -3,6 +3,7 @@
 mod abandoned_buckets;
 mod abandoned_work;
 mod balancing;
+mod capacity;
 mod catalog;
 mod compaction;
 mod congestion;
@@ -504,6 +505,14 @@ pub enum Scenario {
     UnevenCommitSizes,
     /// An even load reaches one node 0.75 s before the others.
     LoadStep,
+    /// Other processes take seven eighths of a node's processor.
+    StarvedProcessor,
+    /// A node's processor becomes three times as slow.
+    OverloadedProcessor,
+    /// A node dies while one survivor has no idle processor time.
+    TakeoverBesideBusyNode,
+    /// The peers of a node that was starved become overloaded during its probation.
+    OverloadDuringProbation,
     /// The store refuses most writes, or limits those of each key.
     ThrottledStore,
     /// A node joins while one manifest is unreadable.
@@ -1030,6 +1039,10 @@ impl Scenario {
             Self::SharedHang => impairments::run_shared_hang().await,
             Self::UnevenCommitSizes => balancing::run_uneven_commit_sizes().await,
             Self::LoadStep => balancing::run_load_step().await,
+            Self::StarvedProcessor => capacity::run_starved_processor().await,
+            Self::OverloadedProcessor => capacity::run_overloaded_processor().await,
+            Self::TakeoverBesideBusyNode => capacity::run_takeover_beside_busy_node().await,
+            Self::OverloadDuringProbation => capacity::run_overload_during_probation().await,
             Self::HangingLog => run_impaired_owner(Hang::LogPuts).await,
             Self::ThrottledStore => impairments::run_throttled_store().await,
             Self::CorruptManifest => impairments::run_corrupt_manifest().await,

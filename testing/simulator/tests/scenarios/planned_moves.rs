@@ -28,3 +28,23 @@ fn late_usage_report_outlasts_a_move() {
 fn export_that_begins_during_a_move_goes_to_the_next_owner() {
     assert_seeds_pass(Scenario::ExportDuringMove, 4);
 }
+
+#[test]
+fn starved_node_gives_its_load_away_until_it_has_its_processor_again() {
+    assert_seeds_pass(Scenario::StarvedProcessor, 2);
+}
+
+#[test]
+fn overloaded_node_gives_busy_shards_away_and_takes_none_back() {
+    assert_seeds_pass(Scenario::OverloadedProcessor, 2);
+}
+
+#[test]
+fn orphans_are_divided_by_capacity() {
+    assert_seeds_pass(Scenario::TakeoverBesideBusyNode, 2);
+}
+
+#[test]
+fn probation_ends_when_the_peers_are_overloaded() {
+    assert_seeds_pass(Scenario::OverloadDuringProbation, 2);
+}
