@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_cluster::{
-    Cluster, Member, Placement, ShardLoad, ShardRequest, Usage, compare_idle_cores, has_replacement,
+    Cluster, MAX_ORPHAN_WEIGHT, Member, Placement, ShardLoad, ShardRequest, Usage,
+    compare_idle_cores, has_replacement,
 };
 use flotilla_engine::Engine;
 use flotilla_format::{IncarnationId, ShardId};
@@ -147,7 +148,9 @@ impl Balancer {
 
     pub(super) fn compute_usage(&self, shards: &[ShardLoad]) -> Usage {
         let loads = shards.iter().map(|(_, load)| *load);
-        let capacity = self.capacity.lock().get_capacity();
+        let mut capacity = self.capacity.lock().get_capacity();
+        // Balancing would otherwise give it the orphans that it has been spared.
+        capacity.is_limited |= self.cluster.own.get_orphan_weight() < MAX_ORPHAN_WEIGHT;
         Usage {
             member: self.cluster.own.incarnation,
             shard_count: shards.len() as u32,

@@ -37,7 +37,7 @@ pub struct Capacity {
     pub processor_share: f32,
     /// Its requests have waited for the processor or for pages for so long that `served_load` is all it can do.
     pub is_overloaded: bool,
-    /// It has given shards away for that. From then on it takes only what it has the capacity for.
+    /// It has given shards away for that, or has few idle cores. It takes only what it has the capacity for.
     pub is_limited: bool,
 }
 
