@@ -12,8 +12,8 @@ use super::MAX_SMALL_BYTES;
 use crate::TrafficClass;
 
 /// The operations in progress, by `Method`. Each class and method has its own limit, so that requests that
-/// hang block only their own kind.
-const MAX_AWAITED_OPERATIONS: [usize; 3] = [160, 112, 16];
+/// hang block only their own kind. A cold successor needs 4,000 GETs a second of a bucket that takes 60 ms.
+const MAX_AWAITED_OPERATIONS: [usize; 3] = [480, 112, 16];
 /// Each claim of a cold start makes one listing and one PUT, so those have the same limit.
 const MAX_RECOVERY_OPERATIONS: [usize; 3] = [160, 112, 112];
 const MAX_OTHER_OPERATIONS: [usize; 3] = [48, 48, 8];

@@ -80,8 +80,9 @@ impl Store {
         let (link, now) = (&self.shared.link, self.shared.runtime.get_monotonic_time());
         match class {
             TrafficClass::Recovery => {
-                let log = self.get_log_latencies();
-                link.takeover_window.lock().record_replay(log, now);
+                let (log, min_rate) =
+                    (self.get_log_latencies(), link.pacer.lock().get_burst_rate(now));
+                link.takeover_window.lock().record_replay(log, min_rate, now);
                 true
             }
             TrafficClass::Awaited => link.takeover_window.lock().is_active(now),

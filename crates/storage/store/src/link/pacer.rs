@@ -123,7 +123,7 @@ impl Pacer {
     /// Returns the bytes per second of all paced uploads. The awaited rate grows while it is used, so
     /// that a 10 MB import stays well below the link's rate, and a 1 GB import reaches it.
     pub fn get_upload_rate(&self, has_awaited_upload: bool, now: Duration) -> f64 {
-        let awaited_rate = BURST_RATE.max(4.0 * self.awaited_uploads.get_rate(now));
+        let awaited_rate = self.get_burst_rate(now).max(4.0 * self.awaited_uploads.get_rate(now));
         let demand = self.demand.get_rate(now);
         let debt_rate =
             (demand + self.compaction.rate).min(MAX_DEBT_RATE.max(MAX_DEBT_FACTOR * demand));
@@ -136,6 +136,11 @@ impl Pacer {
         };
         let rate = BASE_UPLOAD_RATE + pressure_rate.max(DEMAND_FACTOR * demand).max(catch_up_rate);
         if has_awaited_upload || self.has_waiting_writes() { rate.max(awaited_rate) } else { rate }
+    }
+
+    /// Returns a rate that the link must have. Twice the demand is about what the node uploads anyway.
+    pub fn get_burst_rate(&self, now: Duration) -> f64 {
+        BURST_RATE.max(2.0 * self.demand.get_rate(now))
     }
 
     pub fn has_waiting_writes(&self) -> bool {

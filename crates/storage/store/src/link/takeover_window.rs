@@ -35,6 +35,8 @@ pub(crate) fn split_download(
 #[derive(Default)]
 pub(super) struct TakeoverWindow {
     byte_count: f64,
+    /// See `Pacer::get_burst_rate`, at the window's start.
+    min_rate: f64,
     /// The window settles where the log's median latency is this, its 90th percentile from before any standing queue.
     target_latency: Duration,
     expiry_time: Duration,
@@ -42,9 +44,9 @@ pub(super) struct TakeoverWindow {
 
 impl TakeoverWindow {
     /// Starts a window, or extends the current one.
-    pub fn record_replay(&mut self, log: Latencies, now: Duration) {
+    pub fn record_replay(&mut self, log: Latencies, min_rate: f64, now: Duration) {
         if !self.is_active(now) {
-            (self.byte_count, self.target_latency) = (0.0, log.p90);
+            (self.byte_count, self.target_latency, self.min_rate) = (0.0, log.p90, min_rate);
         }
         self.expiry_time = now + IDLE_TIMEOUT;
     }
@@ -53,10 +55,10 @@ impl TakeoverWindow {
         now < self.expiry_time
     }
 
-    /// Returns the limit in bytes. It carries `BURST_RATE` at any latency, so a delay that has another cause than
+    /// Returns the limit in bytes. It carries `min_rate` at any latency, so a delay that has another cause than
     /// these downloads cannot starve them.
     pub fn get_limit(&self, log: Latencies) -> u64 {
-        let min_bytes = BURST_RATE * self.target_latency.max(log.recent).as_secs_f64();
+        let min_bytes = self.min_rate * self.target_latency.max(log.recent).as_secs_f64();
         // A clock that stands still measures latencies of 0, and a limit of 0 would admit no download.
         self.byte_count.max(min_bytes).clamp(1.0, MAX_BYTES) as u64
     }
@@ -69,7 +71,7 @@ impl TakeoverWindow {
     /// Call it when a download of `size` bytes ends while others wait. In one round trip, the window then changes by
     /// the ratio of the target to the log's latency.
     pub fn record_full_download(&mut self, size: u64, log: Latencies, now: Duration) {
-        let min_bytes = BURST_RATE * self.target_latency.as_secs_f64();
+        let min_bytes = self.min_rate * self.target_latency.as_secs_f64();
         let ratio = self.target_latency.div_duration_f64(log.recent).min(2.0);
         let byte_count = self.byte_count.max(min_bytes) + size as f64 * (ratio - 1.0);
         (self.byte_count, self.expiry_time) = (byte_count.min(MAX_BYTES), now + IDLE_TIMEOUT);
@@ -94,7 +96,7 @@ mod tests {
         other_delay: Duration,
     ) -> [u64; 2] {
         let (mut log, mut now, mut limit) = (USUAL, Duration::ZERO, 0);
-        window.record_replay(log, now);
+        window.record_replay(log, BURST_RATE, now);
         while now < Duration::from_millis(500) {
             limit = window.get_limit(log);
             let transfer_time = Duration::from_secs_f64(limit as f64 / link_rate);
@@ -128,6 +130,13 @@ mod tests {
     }
 
     #[test]
+    fn busy_node_has_a_higher_minimum_rate() {
+        let mut window = TakeoverWindow::default();
+        window.record_replay(USUAL, 100e6, Duration::ZERO);
+        assert_eq!(settle_window(&mut window, 1e9, Duration::from_millis(90)), [100, 100]);
+    }
+
+    #[test]
     fn parts_cover_the_range_or_the_whole_object() {
         let list_parts = |range, size| Vec::from_iter(split_download(range, size));
         assert_eq!(list_parts(None, 65_536), [(None, 65_536)]);
@@ -145,18 +154,18 @@ mod tests {
     #[test]
     fn window_admits_a_download_at_a_latency_of_zero() {
         let mut window = TakeoverWindow::default();
-        window.record_replay(Latencies::default(), Duration::ZERO);
+        window.record_replay(Latencies::default(), BURST_RATE, Duration::ZERO);
         assert!(window.get_limit(Latencies::default()) > 0);
     }
 
     #[test]
     fn window_starts_anew_after_an_idle_time() {
         let mut window = TakeoverWindow::default();
-        window.record_replay(USUAL, Duration::ZERO);
+        window.record_replay(USUAL, BURST_RATE, Duration::ZERO);
         let initial_limit = window.get_limit(USUAL);
         settle_window(&mut window, 1e9, Duration::ZERO);
         assert!(window.is_active(IDLE_TIMEOUT) && !window.is_active(2 * IDLE_TIMEOUT));
-        window.record_replay(USUAL, 2 * IDLE_TIMEOUT);
+        window.record_replay(USUAL, BURST_RATE, 2 * IDLE_TIMEOUT);
         assert_eq!(window.get_limit(USUAL), initial_limit);
     }
 }
