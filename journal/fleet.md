@@ -208,3 +208,30 @@ Forty nodes had needed over 7 s, too. No smaller cluster was tried.
 whose pages exceed the caches? And how does 0.5.0 do on the same machines? One machine is saturated by that load, and six local nodes of one core say little about the 0.6 GB that each lost node leaves to replay.
 
 **Size.** Fifteen nodes of 8 cores used half of them, so ten survivors would use 67-75%. But their hosts took 1-3 cores of half of them, which makes that over 90%. Eighteen are the next size with three equal zones.
+
+**Rig.** Eighteen nodes of 8 cores with `--disk-cache 2GiB`, against 2.3 GB of pages each at the start, and a history of one minute. Eight machines were the main store (40-60 ms), three each log store, and eight the generators.
+After 65 s, all traffic of six nodes and their log store was dropped. Six runs took turns on one set of machines, for 170 core-hours. Before the loss, most nodes had 4-5 idle cores, and afterwards 2.5-4.
+The hosts took up to 4 cores of single nodes for 10-20 s at a time, differently in each run, which matters as much as the builds. In the run of 0.5.0, seven generators had started 16 s earlier.
+
+The phases, in seconds from the last response of a lost node. *First commits* are those of the 3,500-4,400 databases that had a request in the first 0.6 s, and waited. Failures are those through survivors.
+
+| Run, in order | Failures confirmed | Logs sealed | First commits: 50%, 90%, last | Failed | p99 before; at 15-25, 25-35 and 35-45 s (ms) |
+|---|---|---|---|---|---|
+| Measured capacity, blind to the hosts | 0.6-1.1 | 1.6-3.5 | 3.3, 5.0, 8.0 | 13,400 | 152; 1,040, 144, 107 |
+| **0.5.0** | 0.7-1.1 | 2.1-4.8 | 3.7, 6.3, 9.8, and 18 failed | 28,500, of which 2,560 timeouts | 179; 5,600, then less load |
+| A busy host drains its node; minimum rate of twice the demand | 0.6-1.1 | 1.5-3.8 | 4.6, 8.1, 10.4, and 47 failed | 28,200, of which 570 timeouts | 402; 357, 1,126, 1,319 |
+| A busy host causes only relief; 480 GETs, six times the demand | 0.8-1.1 | 1.7-2.0 | 3.0, 4.1, 6.1 | 5,900 | 97; 99, 73, 182 |
+| The same with the earlier 160 GETs and 32 MB/s | 0.8-0.9 | 1.6-3.5 | 3.3, 5.6, 8.3 | **0** | 66; 93, 402, 236 |
+| **The same with 480 GETs and twice the demand (kept)** | 0.8-0.9 | 1.6-2.3 | 3.1, 4.6, 7.5, and 2 failed | 15,300 | 48; 75, 75, 81 |
+
+The last three had one build with switches, which also had later work on admission and misses. Lost nodes that had been drained were sealed later, which delayed nothing. The final checks of the first and the last run, on empty caches, found all 7.0 and 6.7 million acknowledged commits.
+
+**Answer: not yet.** Half of the databases commit after 3.1 s, 90% within the 5 s, and the last after 7.5 s. From 15 s on nothing fails, and the p99 is 1.6 times its earlier value. The least time is about 2.5 s: 0.8 to detect, 0.7 to seal, and then
+a claim, a replay and a few misses of 60 ms each. What stands in the way:
+
+- **Cold successors.** A full cache leaves a standby 300-550 MB. So each successor made about 10,000 fetches in the 4-6 s after its claims, which took 30-150 ms longer than unloaded ones. With 160 GETs they levelled off at 2,400-2,800 a second,
+  which is 160 in 60 ms, and with 480 they peaked at 3,600-4,000. Six times the demand was better still, but only twice is a rate that a node's link is known to have.
+- **One watcher seals several logs** in most runs. Three took 2.0-2.7 s at 32 MB/s, and 1.1-1.5 s at twice the demand, against 0.7-1.1 s for one.
+- **The write budget of a survivor whose host takes 2 cores.** Every refusal that was inspected in the runs of the new builds said that checkpoints were behind. A node's backlog is 450-470 of 805 MB before the loss, and it inherits 200 MB.
+  In the last run, that one node had the highest load, 6,800, and refused 15,300 commits in the first 15 s. Its shards began to leave after 5.5 s, but a move waits for its receiver's cache. Orphans are divided by idle cores, not by the shards' loads or the free budget.
+- **The other databases' p99 during the takeover** was not separated here. The median of all commits was 21-53 ms in those seconds, against 20 ms, and the steady p99 through these tunnels is already twice the target of 25 ms.

@@ -1,0 +1,42 @@
+# Measured capacity
+
+## Problem
+
+Placement assumed that all nodes can carry the same load. [A starved node kept its shards](bugs/starved-node-kept-its-shards.md), an overloaded one refused beside idle peers, and each survivor of a zone's loss got an equal share of the orphans.
+
+## Design
+
+`docs/membership.md` has the rules. Admission's waits and refusals say *that* a node is at its limit. They cannot say how much room another one has, nor whether a node that has given its load away could take it again,
+because its own relief ends them. So each node also publishes its used and idle cores, from `/proc/stat`.
+
+| Option | Result |
+|---|---|
+| Add the wait of SQL jobs to the delay that starts a slow node's check | Not built. A tenant's load would drain each of its owners in turn, and a drained node passes the check, so its shards would return after every probation |
+| A probe that computes for some time | Not built. It competes with the node's own threads, and needs all cores to say anything |
+| Shares in proportion to the available cores | Not built. Forwarding costs a starved node as much as before, and cores differ in speed, so that share still overloads it |
+| The owner publishes each shard's standby, chosen by the shards' loads | Not built. It would even out a zone's busiest shards too, but all nodes must have the same plan when the owner dies, and each change makes a standby cold |
+| Relief by feedback, a drain for the extreme, and a broadcast weight of 1, 2 or 4 for orphans | Chosen |
+
+Nothing reacts to its own effect: the capacity is measured before the first shard leaves, and holds for the whole relief. A new shard or a failed member restarts the evidence. And a shard that came as relief is not passed on,
+since one that overloads any owner would otherwise go round.
+
+Relief for a full link stays as it was. Its evidence and its remedy, equal loads, differ, and its seeds take minutes each. So this design removed no mechanism.
+
+## What failed
+
+| Version | Observation | Change |
+|---|---|---|
+| Further load costs as much as the mean | Peers at 63% seemed to lack the room for a starved node's load, which they later carried at 66-88%. It was drained only after 18 s, and refused until then | Two thirds of the mean. One core took 0.63 for a load of 1,200, and about 0.8 for 1,850 |
+| Relief until both are equally utilized, and a return up to 75%, by the cluster's mean cost | In the simulator, a node with slow cores took 17 shards back within 4 s, and gave them away again | Relief ends at 75%. A return counts the node's own cost, and ends at 60% |
+| A return from below 60% | Noise returned one shard in 4 of 16 seeds | From below 45%. With 100 requests a second, 1 of 24 seeds still measured too low a capacity, and took 6 shards back. The scenario has 250 |
+| A receiver's room is that of its averages | When all six nodes were overloaded, they passed single shards round | A node that refuses has none |
+| Idle cores are free | On virtual machines, a node had 1.2-1.9 idle cores while its host took 3-4, and its jobs started within 3 ms. Its log and checkpoints fell behind, and it refused 13,000 commits | Idle time is reduced by the stolen fraction, and 40% of that counts as busy |
+| A peer is healthy with 75% of its processor | A tunnel took a third of each machine, so none was | Peers must have 35 points more than the starved node |
+| Stolen time is enough for a drain | Four of 18 nodes were drained, three of them for hosts that were quiet again after 10-20 s. Two idled through a zone's loss, in which the others refused 28,000 commits | It causes only relief. A probation ends early when peers are overloaded |
+| The weight affects only the orphans | Balancing gave the node those shards a moment later | A lowered weight also limits balancing |
+
+## Results
+
+Three nodes of one core at half of it, and eight busy loops beside one: from 20 s on, 11,194 of 132,159 commits failed before, at a p99 of 1.9 s, and none with the first version, at 50 ms.
+
+[The fleet](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches) has the loss of a zone on separate machines.
