@@ -1,5 +1,7 @@
 # Admission: one policy for each queue
 
+[overload.md](overload.md) has replaced the clock that stops, the rule for busy databases and the rate of refusals.
+
 ## Problem
 
 Overload was decided in five places, by three mechanisms: a growth detector for each queue, a node-wide detector of runnable
