@@ -49,7 +49,7 @@ That assumes that skipped changes do not raise the last id, which was not tested
 and misses a retry after a takeover. If the replica *pulls* before its first request commits, it renumbers the changes, and its requests equal those of a replica that has made them twice.
 
 An `UPDATE` or `DELETE` of a row that another writer has deleted succeeds: that equals the order in which the push came first.
-A step whose table, index or column ends up dropped [is skipped if it fails](bugs/turso-push-fails-on-dropped-objects.md).
+A `DROP` of a table or column that another writer has dropped still fails. Ignoring it would commit a rebuild that begins with an unsent `RENAME`, whose only failing step is that `DROP`.
 
 ## Restores
 

@@ -95,31 +95,6 @@ fn push_that_fails_or_would_differ_from_the_replica_has_no_effect() {
         (vec![(r#"UPDATE "codes" SET "code" = ? WHERE "code" = ?"#, json!(["b", "b"]))], "no row"),
         (vec![(r#"DELETE FROM "codes" WHERE "value" = ?"#, json!([1]))], "matches 2 rows"),
         (vec![("ALTER TABLE users DROP COLUMN city", none())], "other columns"),
-        (vec![("ALTER TABLE users DROP COLUMN missing", none())], "no such column"),
-        (
-            vec![
-                ("CREATE TABLE IF NOT EXISTS codes (code TEXT PRIMARY KEY, value);", none()),
-                ("DROP table old", none()),
-            ],
-            "may have renamed",
-        ),
-        (
-            vec![
-                ("DELETE FROM codes", none()),
-                ("CREATE TABLE IF NOT EXISTS codes (code TEXT PRIMARY KEY);", none()),
-                ("DROP table old", none()),
-            ],
-            "may have renamed",
-        ),
-        (
-            vec![
-                (r#"INSERT INTO "new"() VALUES (?)"#, json!([1])),
-                ("DROP table codes", none()),
-                ("CREATE TABLE IF NOT EXISTS new (id PRIMARY KEY)", none()),
-                ("DROP table new", none()),
-            ],
-            "syntax",
-        ),
         (vec![("CREATE TRIGGER log AFTER DELETE ON tags BEGIN SELECT 1; END", none())], "twice"),
     ] {
         let client = create_shop();
@@ -176,31 +151,6 @@ fn push_succeeds_beside_the_changes_of_other_writers() {
     ];
     assert_eq!(send_push(&client, 1, &changes), None);
     assert_eq!(client.execute("SELECT * FROM users, codes"), "1,b,a,6");
-}
-
-#[test]
-fn push_skips_the_steps_on_what_ends_up_dropped() {
-    let mut client = create_shop();
-    client.execute_all(&[
-        "CREATE TABLE next (id INTEGER PRIMARY KEY)",
-        "INSERT INTO next VALUES (1)",
-    ]);
-    let changes = [
-        ("DROP index missing", json!([])),
-        ("ALTER TABLE users DROP COLUMN missing", json!([])),
-        (r#"CREATE TABLE IF NOT EXISTS "next"("id" integer PRIMARY KEY);"#, json!([])),
-        (r#"INSERT INTO "next"("id") VALUES (?) ON CONFLICT DO NOTHING"#, json!([1])),
-        ("ALTER TABLE missing DROP COLUMN value", json!([])),
-        ("CREATE UNIQUE INDEX IF NOT EXISTS by_value ON missing (value)", json!([])),
-        (r#"DELETE FROM "missing" WHERE rowid = ?"#, json!([1])),
-        ("DROP table missing", json!([])),
-        (r#"INSERT INTO "codes"() VALUES (?,?)"#, json!(["b", 2])),
-        ("DROP table Codes", json!([])),
-        (INSERT_USER, json!([2, "b", "y"])),
-    ];
-    assert_eq!(send_push(&client, 1, &changes), None);
-    assert_eq!(client.execute("SELECT name FROM users"), "a;b");
-    assert_eq!(client.execute("SELECT count(*) FROM sqlite_schema WHERE name = 'codes'"), "0");
 }
 
 #[test]

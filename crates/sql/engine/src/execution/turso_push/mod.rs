@@ -2,7 +2,6 @@
 //!
 //! The client sends its changed rows as one batch, whose steps depend only on an open transaction.
 
-mod dropped_objects;
 mod foreign_keys;
 mod progress;
 mod row_change;
@@ -14,7 +13,6 @@ use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, Value as Argument};
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
 use flotilla_sqlite::{Connection, Value};
 
-use self::dropped_objects::DroppedObjects;
 use self::foreign_keys::ForeignKeyActions;
 pub(crate) use self::progress::UnreadPushes;
 use self::progress::find_reading_client;
@@ -28,8 +26,6 @@ use crate::sql::StatementKind;
 /// The second step of each push, after its BEGIN.
 const MARKER_SQL: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id ";
 const MARKER_INDEX: usize = 1;
-/// It gives a skipped step its result.
-const EMPTY_QUERY: &str = "SELECT 1 WHERE 0";
 const FIND_TRIGGER: &str = "SELECT name FROM sqlite_schema WHERE type = 'trigger' LIMIT 1";
 
 pub(super) struct TursoPush<'a> {
@@ -37,7 +33,6 @@ pub(super) struct TursoPush<'a> {
     /// The existing tables whose rows the push has changed.
     tables: BTreeMap<String, TableUse>,
     new_tables: NewTables,
-    dropped_objects: DroppedObjects,
     actions: ForeignKeyActions,
     /// The first failure, which each later step repeats.
     error: Option<Error>,
@@ -59,7 +54,6 @@ impl<'a> TursoPush<'a> {
             steps,
             tables: BTreeMap::new(),
             new_tables: NewTables::default(),
-            dropped_objects: DroppedObjects::default(),
             actions: ForeignKeyActions::default(),
             error: None,
         })
@@ -198,7 +192,6 @@ impl Execution<'_> {
         if let Some(change) = &change {
             let (actions, arguments) = (&mut push.actions, &statement.arguments);
             self.with_connection(StatementKind::Query, |connection, _| {
-                push.dropped_objects.record_step(connection, sql)?;
                 match change.key.is_empty() {
                     true => actions.record_reused_descendants(connection, index, change, arguments),
                     false => actions.record_removals(connection, index, change, arguments),
@@ -206,42 +199,18 @@ impl Execution<'_> {
             })?;
         } else if is_schema_change {
             self.with_connection(StatementKind::Query, |connection, _| {
-                push.dropped_objects.record_step(connection, sql)?;
                 push.new_tables.check_schema_change(connection, sql)
             })?;
         }
         if let Some(error) = separate_failure(self.execute(statement))? {
-            if !self.stream.has_open_transaction() {
+            // A child whose change the client has lost may still have the unique value.
+            let should_retry = change.is_some()
+                && error.message.starts_with("UNIQUE constraint failed")
+                && self.stream.has_open_transaction();
+            if !should_retry {
                 return Err(error.into());
             }
             self.output.writer.discard_statement();
-            let mut may_skip = false;
-            self.with_connection(StatementKind::Query, |connection, _| {
-                let has_written =
-                    |table: &str| push.tables.keys().any(|name| name.eq_ignore_ascii_case(table));
-                may_skip = push.dropped_objects.may_skip_step(
-                    connection,
-                    push.steps,
-                    index,
-                    &error,
-                    has_written,
-                )?;
-                Ok(())
-            })?;
-            if may_skip {
-                let (sql, (arguments, named_arguments)) =
-                    (SqlSource::Text(EMPTY_QUERY.into()), Default::default());
-                return self.execute(&Statement {
-                    sql,
-                    arguments,
-                    named_arguments,
-                    returns_rows: false,
-                });
-            }
-            // A child whose change the client has lost may still have the unique value.
-            if change.is_none() || !error.message.starts_with("UNIQUE constraint failed") {
-                return Err(error.into());
-            }
             self.with_connection(StatementKind::Query, |connection, _| {
                 push.actions.run_lost_actions(connection)
             })?;

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use flotilla_sqlite::lexer::quote_identifier;
+use flotilla_sqlite::lexer::{Lexer, quote_identifier};
 use flotilla_sqlite::{Connection, Value, ValueRef};
 
-use super::dropped_objects::{StepKind, parse_step};
 use super::{list_columns, refuse_push};
 use crate::execution::failure::Failure;
 
@@ -28,14 +27,18 @@ impl NewTables {
         connection: &Connection,
         sql: &str,
     ) -> Result<(), Failure> {
-        let name = match parse_step(sql) {
-            Some((StepKind::DropTable, name, _)) => name,
-            Some((StepKind::CreateTable, name, _)) => {
-                self.0.insert(name);
-                return Ok(());
-            }
-            _ => return Ok(()),
-        };
+        let mut lexer = Lexer::new(sql);
+        let is_drop = lexer.accept(&["DROP"]);
+        if !(is_drop || lexer.accept(&["CREATE"])) || !lexer.accept(&["TABLE"]) {
+            return Ok(());
+        }
+        while lexer.accept(&["IF", "NOT", "EXISTS"]) {}
+        let Some((_, name)) = lexer.parse_qualified_name() else { return Ok(()) };
+        let name = name.get_name().to_ascii_lowercase();
+        if !is_drop {
+            self.0.insert(name);
+            return Ok(());
+        }
         for copy in connection.query(LIST_CANDIDATES, &[ValueRef::Text(name.as_bytes())])?.concat()
         {
             if let Value::Text(copy) = copy
