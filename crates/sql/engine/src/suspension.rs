@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use flotilla_runtime::CancellationToken;
 
-use crate::admission::Permit;
 use crate::database::Database;
 use crate::interruption::AdmittedJob;
 use crate::stream::Stream;
@@ -19,6 +18,8 @@ pub(crate) const MAX_SUSPENDED_REQUESTS: usize = 128;
 /// and waits inside SQLite from then on.
 const MAX_SUSPENSION_COUNT: usize = 16;
 const MAX_DISCARDED_TIME: Duration = Duration::from_millis(10);
+/// So does one that has waited this long to run again, since each miss could cost it another whole transaction.
+const MAX_REACQUISITION_TIME: Duration = Duration::from_millis(50);
 /// Stands for the statement that has missed.
 const STATEMENT_TEXT: &str = "(a request waits for a page)";
 
@@ -28,16 +29,15 @@ pub(crate) struct Suspensions {
     count: usize,
     discarded_time: Duration,
     fetch_time: Duration,
-    /// Held until the request ends, so that its later misses do not queue again.
-    fetch_permit: Option<Permit>,
+    reacquisition_time: Duration,
 }
 
 impl Suspensions {
     /// Returns the time after its start for which the next run may be discarded at a miss.
     pub fn get_deferral_time(&self) -> Option<Duration> {
-        MAX_DISCARDED_TIME
-            .checked_sub(self.discarded_time)
-            .filter(|_| self.count < MAX_SUSPENSION_COUNT)
+        MAX_DISCARDED_TIME.checked_sub(self.discarded_time).filter(|_| {
+            self.count < MAX_SUSPENSION_COUNT && self.reacquisition_time < MAX_REACQUISITION_TIME
+        })
     }
 
     /// Returns the part of the statement timeout that the request has used.
@@ -68,11 +68,17 @@ impl Engine {
         let had_write_lock = stream.write_lock.take().is_some();
         let had_thread_permit = admission.thread_permit.take().is_some();
         let Database { fetch_queue, reader_queue, writer_queue, runtime, .. } = &**database;
-        if suspensions.fetch_permit.is_none() {
-            let permit = database.acquire_permit(fetch_queue, true, deadline, "the object store");
-            let permit = abandonment.run_until_cancelled(permit).await;
-            suspensions.fetch_permit = Some(permit.ok_or_else(SqlError::for_abandonment)??);
-        }
+        let fetch_permit = async {
+            let resource = "the object store";
+            match suspensions.count {
+                1 => database.acquire_permit(fetch_queue, true, deadline, resource).await,
+                _ => {
+                    database.wait_until(deadline, resource, fetch_queue.reacquire_permit()).await?
+                }
+            }
+        };
+        let fetch_permit = abandonment.run_until_cancelled(fetch_permit).await;
+        let fetch_permit = fetch_permit.ok_or_else(SqlError::for_abandonment)??;
         let resumption = async {
             let start_time = runtime.get_monotonic_time();
             let page_wait = self.begin_page_wait(volume.get_id());
@@ -82,9 +88,11 @@ impl Engine {
             else {
                 return Ok(true);
             };
-            drop(page_wait);
+            // The holders of the write lock and of the threads may be waiting for this permit.
+            drop((page_wait, fetch_permit));
             result.ok_or(VolumeError::Closed)??;
-            suspensions.fetch_time += runtime.get_elapsed_time(start_time);
+            let fetch_end_time = runtime.get_monotonic_time();
+            suspensions.fetch_time += fetch_end_time.saturating_sub(start_time);
             if had_write_lock {
                 let permit = writer_queue.reacquire_permit();
                 let permit = database.wait_until(deadline, "the write lock", permit).await??;
@@ -95,6 +103,7 @@ impl Engine {
                 admission.thread_permit =
                     Some(database.wait_until(deadline, "a thread", permit).await??);
             }
+            suspensions.reacquisition_time += runtime.get_elapsed_time(fetch_end_time);
             Ok(false)
         };
         tokio::select! {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use flotilla_engine::{EngineConfig, SqlError, Volume, VolumeError};
+use flotilla_engine::{Endpoint, EngineConfig, SqlError, Volume, VolumeError};
 use futures::future::BoxFuture;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -77,6 +77,9 @@ fn resumed_write_precedes_those_that_have_arrived_since() {
 
 /// Returns once both threads of the tasks have ended their current polls.
 fn wait_for_running_polls() {
+    // Two tests of one process would each block one of the threads.
+    static LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _guard = LOCK.lock();
     let barrier = Arc::new(std::sync::Barrier::new(2));
     let tasks = [barrier.clone(), barrier]
         .map(|barrier| platform::TOKIO.spawn(async move { barrier.wait() }));
@@ -123,6 +126,55 @@ fn requests_beyond_the_limit_of_a_database_wait_without_the_write_lock() {
     cache.is_store_paused.send_replace(false);
     writes.into_iter().for_each(|write| drop(format_results(wait_for(write))));
     assert_eq!(client.open_stream().execute(COLD_QUERY), "200");
+}
+
+#[test]
+fn cursors_that_hold_all_threads_do_not_deadlock_with_suspended_reads() {
+    let (client, cache) = create_cold_client(EngineConfig::default());
+    let reads = Vec::from_iter((0..128).map(|_| start_suspended_request(&client, &[COLD_QUERY])));
+    let mut sender = client.clone();
+    sender.options.allows_streaming = true;
+    let body = serde_json::json!({"batch": {"steps": [{"stmt": {"sql": COLD_QUERY}}]}}).to_string();
+    let cursor_count = EngineConfig::default().max_readers_per_database;
+    let cursors = Vec::from_iter(
+        (0..cursor_count).map(|_| sender.start_body(Endpoint::Cursor, body.clone())),
+    );
+    wait_until(|| cache.miss_count.load(Relaxed) == 128 + cursor_count);
+    cache.is_store_paused.send_replace(false);
+    wait_until(|| cache.deferred_count.load(Relaxed) == 128 + cursor_count);
+    reads.into_iter().for_each(|read| assert_eq!(format_results(wait_for(read)), ["0"]));
+    cursors.into_iter().for_each(|cursor| assert!(wait_for(cursor).unwrap().response.is_ok()));
+}
+
+#[test]
+fn read_that_misses_does_not_wait_for_the_write_lock_behind_suspended_writes() {
+    let (client, cache) = create_cold_client(EngineConfig::default());
+    let writes = Vec::from_iter((0..128).map(|_| start_suspended_request(&client, &[COLD_UPDATE])));
+    let mut lock_holder = client.open_stream();
+    lock_holder.execute("BEGIN IMMEDIATE");
+    let read = client.start(build_requests(&[COLD_QUERY]));
+    wait_until(|| cache.miss_count.load(Relaxed) == 129);
+    cache.is_store_paused.send_replace(false);
+    wait_until(|| cache.deferred_count.load(Relaxed) == 129);
+    assert_eq!(format_results(wait_for(read)), ["0"]);
+    lock_holder.execute("ROLLBACK");
+    writes.into_iter().for_each(|write| drop(format_results(wait_for(write))));
+}
+
+#[test]
+fn write_that_has_waited_for_another_transaction_keeps_the_lock_at_its_next_miss() {
+    let (client, cache) = create_cold_client(EngineConfig::default());
+    let write = start_suspended_request(&client, &[COLD_UPDATE, INSERT]);
+    let mut lock_holder = client.open_stream();
+    lock_holder.execute("BEGIN IMMEDIATE");
+    cache.is_store_paused.send_replace(false);
+    wait_until(|| cache.missing_pages.lock().is_empty());
+    wait_for_running_polls();
+    cache.missing_pages.lock().insert(2);
+    client.platform.advance_clock(Duration::from_millis(100));
+    lock_holder.execute("ROLLBACK");
+    assert_eq!(format_results(wait_for(write)), ["1", ""]);
+    assert_eq!((cache.deferred_count.load(Relaxed), cache.blocking_count.load(Relaxed)), (1, 1));
 }
 
 #[test]

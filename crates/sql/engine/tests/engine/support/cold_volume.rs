@@ -20,6 +20,8 @@ pub struct ColdCache {
     pub missing_pages: Mutex<BTreeSet<u32>>,
     pub is_store_paused: watch::Sender<bool>,
     pub fetch_error: Mutex<Option<VolumeError>>,
+    /// The runs that a miss has ended.
+    pub miss_count: AtomicUsize,
     /// The fetches that have started as tasks, and those inside SQLite.
     pub deferred_count: AtomicUsize,
     pub blocking_count: AtomicUsize,
@@ -113,6 +115,7 @@ impl Volume for ColdVolume {
 
     fn end_deferral(&self) -> Option<PageFetch> {
         let (page_number, cache) = (self.deferral.lock().take()??, self.cache.clone());
+        cache.miss_count.fetch_add(1, Relaxed);
         let fetch = async move {
             cache.deferred_count.fetch_add(1, Relaxed);
             cache.fetch_page(page_number).await
