@@ -9,3 +9,6 @@
 - **Cost.** A record of about 100 bytes and a stored key for each such refusal, which waits for the log instead of a read confirmation. Other clients are not affected.
 
 A set of refused keys in the owner's memory would cost no record, but a move would lose it. `OUTCOME_UNKNOWN` for every refusal would hide the rate limit from these clients.
+
+**Open.** An independent model tester found that a resent write gets `DATABASE_NOT_FOUND` although its first attempt has committed, which an undelete then shows. A deleted database has no receipts.
+`OUTCOME_UNKNOWN` for that code would hide every misspelled name, so the redirect must first check that the database exists. Not tried. The expected failure is `resent_write_to_a_deleted_database_does_not_deny_its_commit`.

@@ -26,6 +26,7 @@ pub fn create_backup_options(arguments: &NodeArguments) -> Result<BackupOptions>
         allows_shorter_retention: arguments.change_history_retention,
         archive_url,
         allows_other_archive: arguments.change_archive,
+        is_copy: arguments.store_is_copy,
         allows_archive_adoption: arguments.adopt_archive || arguments.adopt_log_stores,
         main_name: main_url.get_name(),
         connect_archive: Arc::new(connect_archive),

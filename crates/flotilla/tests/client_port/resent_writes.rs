@@ -160,3 +160,17 @@ async fn refusal_of_a_resent_write_is_final() {
         assert_eq!(count_items(&client).await, commit_count);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a deleted database has no receipts")]
+async fn resent_write_to_a_deleted_database_does_not_deny_its_commit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let query = fetch_redirect(&client, &[DENO_AGENT]).await;
+    post_sql(&client, &query, &[DENO_AGENT], INSERT).await.require_success().unwrap();
+    client.delete_database("app").await.unwrap();
+    let status = post_sql(&client, &query, &[DENO_AGENT], INSERT).await.status;
+    let response = client.post_json("/v1/namespaces/app/undelete", &json!({})).await;
+    response.unwrap().require_success().unwrap();
+    assert_eq!(count_items(&client).await, 1);
+    assert_ne!(status, 404, "known issue: a deleted database has no receipts");
+}

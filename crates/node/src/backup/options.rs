@@ -36,6 +36,8 @@ pub struct BackupOptions {
     pub allows_other_archive: bool,
     /// The archive may belong to another main bucket, whose nodes are stopped.
     pub allows_archive_adoption: bool,
+    /// The operator has stated that the main bucket is a copy.
+    pub is_copy: bool,
     /// The name of the main bucket.
     pub main_name: String,
     pub connect_archive: ArchiveConnector,
@@ -71,6 +73,7 @@ impl BackupOptions {
             archive_url: None,
             allows_other_archive: false,
             allows_archive_adoption: false,
+            is_copy: false,
             main_name: String::new(),
             connect_archive: Arc::new(|_| Err("this process has no client for it".to_owned())),
         }
@@ -194,9 +197,16 @@ impl BackupOptions {
         let archive = Store::new(runtime.clone(), &backends);
         let other_url = Some(stored_url.clone()).filter(|url| *url != own_url.to_string());
         let binding = ArchiveBinding { main_name: self.main_name.clone(), other_url };
-        let mut result = runtime
-            .run_with_timeout(ARCHIVE_CHECK_TIMEOUT, binding.check_archive(store, &archive))
-            .await;
+        let check = async {
+            match self.is_copy {
+                true => binding.check_archive_of_copy(store, &archive).await,
+                false => binding.check_archive(store, &archive).await,
+            }
+        };
+        // The check before the first write knows neither option.
+        let is_required = self.is_copy || self.allows_archive_adoption;
+        let timeout = if is_required { ADOPTION_TIMEOUT } else { ARCHIVE_CHECK_TIMEOUT };
+        let mut result = runtime.run_with_timeout(timeout, check).await;
         if self.allows_archive_adoption
             && matches!(result, Some(Err(BindingError::OtherMainBucket(_))))
         {
@@ -207,6 +217,12 @@ impl BackupOptions {
         }
         match result {
             Some(result) => result.map_err(|error| convert_error(error.to_string()))?,
+            None if is_required => {
+                return Err(convert_error(format!(
+                    "it has not answered within {timeout:?}, and --store-is-copy, --adopt-archive and \
+                     --adopt-log-stores need its answer"
+                )));
+            }
             None => tracing::warn!(
                 "--archive does not answer, or refuses these credentials; the node starts without it and retries"
             ),

@@ -97,6 +97,7 @@ impl Store {
             allows_shorter_retention: true,
             archive_url: has_archive.then(|| format_archive_url(ARCHIVE_BUCKET)),
             allows_other_archive: true,
+            is_copy: machine == super::COPY_MACHINE,
             allows_archive_adoption: self.allows_adoption(machine),
             main_name: self.get_main_name(machine).to_owned(),
             connect_archive: Arc::new(move |url| {

@@ -238,10 +238,7 @@ pub async fn run_copy_with_same_archive() -> Result<(), Failure> {
     run_script(config, async |cluster| {
         write_large_commits(cluster).await?;
         if random::generate_bool(0.25) {
-            let timeline = cluster.store.get_object(TIMELINE_KEY).map(|object| object.bytes);
-            cluster
-                .store
-                .replace_object(&format_bucket_key(Some(ARCHIVE_BUCKET), TIMELINE_KEY), timeline);
+            remove_main_name_from_archive(cluster);
         }
         let has_log_buckets = !cluster.get_log_bucket_numbers().is_empty();
         let options = CopyOptions {
@@ -251,11 +248,7 @@ pub async fn run_copy_with_same_archive() -> Result<(), Failure> {
         };
         let (copy, writes) =
             (cluster.create_copy_node(options).machine, observe_archive_writes(cluster, true));
-        let outage = random::generate_bool(0.3).then(|| {
-            cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
-                (request.machine, request.bucket) == (COPY_MACHINE, Some(ARCHIVE_BUCKET))
-            })
-        });
+        let outage = random::generate_bool(0.3).then(|| cut_copy_from_archive(cluster));
         copy.start();
         sleep(RUN_TIME).await;
         drop(outage);
@@ -267,17 +260,58 @@ pub async fn run_copy_with_same_archive() -> Result<(), Failure> {
     .await
 }
 
-/// A stopped cluster moves to another main bucket with its archive, which the previous one can then no longer use.
-pub async fn run_archive_adoption() -> Result<(), Failure> {
+async fn create_stopped_cluster_with_archive() -> Result<Rc<Cluster>, Failure> {
     let cluster = Cluster::new(ClusterConfig { has_archive: true, ..ClusterConfig::new(2, 2, 4) });
     cluster.start_machines(2).await?;
     cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
     write_large_commits(&cluster).await?;
     stop_cluster(&cluster).await;
+    Ok(cluster)
+}
+
+fn remove_main_name_from_archive(cluster: &Cluster) {
+    let timeline = cluster.store.get_object(TIMELINE_KEY).map(|object| object.bytes);
+    cluster.store.replace_object(&format_bucket_key(Some(ARCHIVE_BUCKET), TIMELINE_KEY), timeline);
+}
+
+fn cut_copy_from_archive(cluster: &Cluster) -> Interception {
+    cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
+        (request.machine, request.bucket) == (COPY_MACHINE, Some(ARCHIVE_BUCKET))
+    })
+}
+
+/// A node that is told to run on a copy names the archive of a stopped cluster of release 0.5.0.
+pub async fn run_copy_with_unnamed_archive() -> Result<(), Failure> {
+    let cluster = create_stopped_cluster_with_archive().await?;
+    remove_main_name_from_archive(&cluster);
+    let options = CopyOptions {
+        main_name: COPY_NAME,
+        log_bucket_numbers: Vec::new(),
+        allows_adoption: false,
+    };
+    let (copy, writes) =
+        (cluster.create_copy_node(options).machine, observe_archive_writes(&cluster, true));
+    let outage = random::generate_bool(0.5).then(|| cut_copy_from_archive(&cluster));
+    copy.start();
+    sleep(Duration::from_secs(5)).await;
+    drop(outage);
+    sleep(2 * RUN_TIME).await;
+    copy.kill();
+    let count = writes.get_match_count();
+    require(count == 0, || format!("a copy has written {count} times to the archive"))
+}
+
+/// A stopped cluster moves to another main bucket with its archive, which the previous one can then no longer use.
+/// The archive fails for the first `outage_time`.
+pub async fn run_archive_adoption(outage_time: Duration) -> Result<(), Failure> {
+    let cluster = create_stopped_cluster_with_archive().await?;
     let options =
         CopyOptions { main_name: COPY_NAME, log_bucket_numbers: Vec::new(), allows_adoption: true };
     let copy = cluster.create_copy_node(options).machine;
+    let outage = cut_copy_from_archive(&cluster);
     copy.start();
+    sleep(outage_time).await;
+    drop(outage);
     require_all_databases(&cluster, &copy).await?;
     let time = get_timestamp();
     sleep(RUN_TIME).await;

@@ -217,6 +217,10 @@ pub enum Scenario {
     CopyWithSameArchive,
     /// A stopped cluster moves to another main bucket with its archive.
     ArchiveAdoption,
+    /// The same while the archive fails for the first 5 s.
+    ArchiveAdoptionDuringOutage,
+    /// A node on a declared copy has the archive of a stopped cluster, which names no main bucket.
+    CopyWithUnnamedArchive,
     /// A node starts on a copy with the original's name, whose generation is damaged.
     CopyWithDamagedGeneration,
     /// A stopped cluster with log buckets has a damaged generation.
@@ -816,7 +820,15 @@ impl Scenario {
             Self::CopyWithDamagedGeneration => {
                 copied_main_bucket::run_copy_with_damaged_generation().await
             }
-            Self::ArchiveAdoption => copied_main_bucket::run_archive_adoption().await,
+            Self::ArchiveAdoption => {
+                copied_main_bucket::run_archive_adoption(std::time::Duration::ZERO).await
+            }
+            Self::ArchiveAdoptionDuringOutage => {
+                copied_main_bucket::run_archive_adoption(std::time::Duration::from_secs(5)).await
+            }
+            Self::CopyWithUnnamedArchive => {
+                copied_main_bucket::run_copy_with_unnamed_archive().await
+            }
             Self::CopyWithSameArchive => copied_main_bucket::run_copy_with_same_archive().await,
             Self::RehearsedUpgrade => copied_main_bucket::run_rehearsed_upgrade().await,
             Self::AdoptionByCopy => copied_main_bucket::run_adoption_by_copy().await,

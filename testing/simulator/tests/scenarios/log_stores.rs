@@ -135,6 +135,16 @@ fn copy_writes_nothing_to_the_archive_of_its_original() {
 }
 
 #[test]
+fn adoption_waits_for_an_archive_that_fails_at_the_start() {
+    assert_seeds_pass(Scenario::ArchiveAdoptionDuringOutage, 3);
+}
+
+#[test]
+fn declared_copy_does_not_take_the_archive_of_an_earlier_release() {
+    assert_seeds_pass(Scenario::CopyWithUnnamedArchive, 6);
+}
+
+#[test]
 fn copy_adopts_the_archive_of_a_stopped_original() {
     assert_seeds_pass(Scenario::ArchiveAdoption, 6);
 }

@@ -73,6 +73,18 @@ impl ArchiveBinding {
         self.check_main_name(&self.open_timeline(store, archive).await?)
     }
 
+    /// The same for a `store` that is known to be a copy, to which no archive of an earlier release belongs.
+    pub async fn check_archive_of_copy(
+        &self,
+        store: &Store,
+        archive: &Store,
+    ) -> Result<(), BindingError> {
+        let stored = self.open_timeline(store, archive).await?;
+        let error = || BindingError::OtherMainBucket("a cluster of an earlier release".to_owned());
+        stored.main_name.as_ref().ok_or_else(error)?;
+        self.check_main_name(&stored)
+    }
+
     /// Takes `archive` from the main bucket of which `store` is a copy, unless nodes of that bucket use it.
     pub async fn adopt_archive(&self, store: &Store, archive: &Store) -> Result<(), BindingError> {
         let stored = self.open_timeline(store, archive).await?;
