@@ -24,6 +24,8 @@ const REFUSALS_PER_RESPONSE: usize = 6;
 /// goodput. They are tried again in each `CATCH_UP_PERIOD`.
 const CATCH_UP_TIME: Duration = Duration::from_secs(15);
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(120);
+/// An overloaded node looks for a spare thread only after this time. Each look takes the turn of a request's job.
+const OVERLOADED_PROBE_DELAY: Duration = Duration::from_millis(20);
 
 pub struct RefusalQueue {
     interval: Duration,
@@ -112,7 +114,12 @@ impl ServerState {
         let has_spare_connections =
             self.connection_tasks.len() < config.max_connection_count / 4 * 3;
         if has_spare_connections && !config.max_refusal_delay.is_zero() {
-            let spare_thread = self.runtime.run_blocking_with_low_priority(|| ());
+            let spare_thread = async {
+                if self.node.is_overloaded() {
+                    self.runtime.sleep(OVERLOADED_PROBE_DELAY).await;
+                }
+                self.runtime.run_blocking_with_low_priority(|| ()).await;
+            };
             let turn = self.refusal_queue.wait_for_turn(spare_thread, start_time);
             let turn = self.stop_accepting.run_until_cancelled(turn);
             self.runtime.run_with_timeout(config.max_refusal_delay, turn).await;
