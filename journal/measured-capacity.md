@@ -38,5 +38,22 @@ Relief for a full link stays as it was. Its evidence and its remedy, equal loads
 ## Results
 
 Three nodes of one core at half of it, and eight busy loops beside one: from 20 s on, 11,194 of 132,159 commits failed before, at a p99 of 1.9 s, and none with the first version, at 50 ms.
+Three runs of a later build shared a saturated machine, on which the same load took up to half as much processor time again. Two failed no commit. In the third, the two peers then used 82-85% of their cores, and refused 1,590.
+In a timed run, the node was drained 1.8 s after the loops began, its last shard had left after about 4.5 s, and none returned in the next 45 s. While a compiler left the peers no idle time, it kept its shards for 25 s, and refused nothing.
 
 [The fleet](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches) has the loss of a zone on separate machines.
+
+## Six nodes of one core
+
+Two of six nodes and their log store were stopped, with 3,000 databases and a full cache of 320-384 MiB each. The machine's load average was 30-60, and a core's speed varied by half between runs, so the share of the capacity is not known.
+At 2,000 commits a second each, the six refused a sixth. Each row is one run, of successive builds. Survivors that were starved as well left their peers no room, so that case has no result.
+
+| Commits a second; cores before | The last first commit | Failed | p99 before; from 15 s on (ms) |
+|---|---|---|---|
+| 550; 0.61-0.75 | 3.9 s | 1,526, all in the first 8 s | 38-58; 45-653 |
+| 900; 0.70-0.79 | 5.3 s | 29,485, until the end | 222-357; 235-1,045 |
+| 1,000; 0.63-0.81, after admission had learned to spare bursts | 4.7 s, and 107 timeouts | 11,428 | 56-761; 351-3,110 |
+
+So the target is missed there. A node of one core uses 0.6 of it at a quarter of its highest rate, for its batches and imports. And a takeover takes all that is left for 3-10 s: jobs waited 6-130 ms for the processor.
+That is also what stands in the way of the other databases' p99 of 25 ms. They send two thirds of all commits, and the median of all was 67-1,500 ms in the second and third seconds.
+Standbys now wait for 5 s on such a node, which was not measured by itself.
