@@ -22,6 +22,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 
 - [Page capture](page-capture.md)
 - [Page cache](page-cache.md)
+- [A full cache evicts by database](full-cache.md)
+- [What a cache miss costs](page-waits.md)
 - [The storage layer's share of a commit](storage-cpu.md)
 - [One table for the versions of changed pages](version-map.md)
 - [Checkpoints](checkpoints.md)
@@ -50,6 +52,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Placement](placement.md)
 - [Slow nodes](slow-nodes.md)
 - [Balancing](balancing.md)
+- [Placement by measured capacity](measured-capacity.md)
 - [Routing to the owner](owner-routing.md)
 
 ## Requests and speed
@@ -61,6 +64,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Threads, timers and connections on the commit path](threading.md)
 - [CPU per commit: a regression, and the compiler's share](cpu-per-commit.md)
 - [Admission: one policy for each queue](admission.md)
+- [What bounds an overload](overload.md)
 - [Interference between databases, and overload](interference.md)
 - [Interactive transactions](interactive-transactions.md)
 - [The client port: tokens, buffers and WebSocket](client-port.md)

@@ -5,18 +5,17 @@
 | Bug | What was tried, and the test |
 |---|---|
 | Deleted last batches; an emptied log bucket; a copy with the original's name; an export without one log bucket | [deleted-last-batches.md](bugs/deleted-last-batches.md), [zones.md](zones.md), [bucket-generation.md](bucket-generation.md), [export-shows-pending-commit.md](bugs/export-shows-pending-commit.md) |
-| A copy with the original's archive; a damaged generation | [gaps-in-the-generation.md](bugs/gaps-in-the-generation.md) |
+| An undeclared copy with an archive of 0.5.0 | [copy-writes-to-the-archive.md](bugs/copy-writes-to-the-archive.md) |
+| Overload; a zone's loss at peak load; active data beyond the cache | [overload.md](overload.md), [fleet.md](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches), [full-cache.md](full-cache.md) |
 | A change by a wrong clock | [one-change-by-a-wrong-clock.md](bugs/one-change-by-a-wrong-clock.md) |
-| A recent fork; the archive after a large takeover, or after a copy is put back | [archive-completeness.md](archive-completeness.md), [archive-continued-from-a-copy.md](bugs/archive-continued-from-a-copy.md) |
-| Defects of clients | [client-defects.md](client-defects.md), [replica-client-defects.md](replica-client-defects.md), [turso-push.md](turso-push.md), [python-repeated-reads.md](python-repeated-reads.md) |
+| A recent fork; the archive after a takeover | [archive-completeness.md](archive-completeness.md) |
+| Defects of clients | [client-defects.md](client-defects.md), [replica-client-defects.md](replica-client-defects.md), [turso-push.md](turso-push.md), [turso-push-fails-on-dropped-objects.md](bugs/turso-push-fails-on-dropped-objects.md), [python-repeated-reads.md](python-repeated-reads.md) |
 | libSQL replicas of an older copy | [libsql-frame-numbers.md](libsql-frame-numbers.md). Only `repair` and a recovery raise `rollback_time_ms`. The adoption of a copy could, and so could an operator's option |
-| A resent write after a refusal | Not tried. `OUTCOME_UNKNOWN` would hide every rate limit from these clients, so the owner should remember the redirect keys that it has refused. `refusal_of_a_resent_write_is_final` |
-| A late usage report | Not tried. A move, or the report's deletion a snapshot period after its log, loses it. The manifest should name the outstanding report. `late_usage_report_outlasts_a_move` |
+| A resent write to a deleted database | [resent-write-commits-after-refusal.md](bugs/resent-write-commits-after-refusal.md) |
 | Tokens and clocks | [tokens-and-clocks.md](bugs/tokens-and-clocks.md). A non-author notes that read transactions could confirm each request, at a round trip each |
-| Outages of the main bucket | Not tried. A move's preparation only reads, and unsegmented records have a sixth of the budget. `imbalance-during-main-write-outage`, `commits-during-main-outage` |
+| Outages of the main bucket | Not tried. Unsegmented records have a sixth of the budget. `commits-during-main-outage` |
 | Silent or replaced stores; handshakes | Not tried. `faults/silent_stores.rs`, `slow_store_gets_a_bounded_number_of_handshakes` |
 | Cursors | Not tried. `drain-beside-cursor`, `steady_slow_reader_gets_all_rows`, `cursor_returns_a_row_within_the_size_limit` |
-| The memory of idle streams | [memory-of-refused-streams.md](bugs/memory-of-refused-streams.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | An index that cannot be imported; imported full-text indexes of floats | [mixed-like-indexes.md](bugs/mixed-like-indexes.md), [stale-full-text-floats.md](bugs/stale-full-text-floats.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](bugs/page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](bugs/late-duplicate-of-a-keyed-read.md) |
@@ -43,10 +42,12 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
-- Seed 1186 of 5,000 of `random-operator-steps` failed with `TRANSFER_LOST` in its final check. With a retention of 0s, moves once left gaps in the archive.
+- With a retention of 0s, moves once left gaps in the archive.
 - A copy whose original had deleted its log once lacked its last second without an error. `--adopt-log-stores` accepts an outdated copy without a warning.
-- `three-slow-nodes` fails in 4 of its first 36 seeds: the slow node is found after 1.8 s, and sheds for over 1.2 s. Its rate in 0.5.0 was not measured.
 - A `repair` that gives up a deletion and a creation of one name may let the later tenant's external token open the earlier database.
+- With a long `--read-lease`, a sealed and isolated node may keep writing reports, and stop a starting node's archiver. A loss of the main bucket during a node's wait for the archive may leave its shards unarchived.
+- A SQLite export whose status was sent broke in 3 of 2,602 runs during drains, although the manual says that a transfer restarts.
+- Loads of cold databases count as a burst of transfers, which may delay the detection of a slow link while the cache is full.
 - The sweep of probes lists all of `log/` on S3 Express. If all GETs to one log store fail, a sealer can wait 3 s for its identity.
 - A node whose backlog filled its link was once [fenced after a stall](bugs/slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
 - A token secret that was replaced under 0.2.0 is never recorded as retired.
@@ -69,7 +70,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 **Resources**
 
 - An idle connection keeps about 92 KiB after a large request, so 32,768 could hold a node near its memory bound, where it also fails new health checks.
-- An evicted write keeps its write lock for up to 30 s. `db cancel` probably misses a `describe`. Replays and dry runs may be charged to a rate limit.
+- An evicted write keeps its write lock for up to 30 s. `db cancel` probably misses a `describe`. Replays may be charged to a rate limit.
 - Under memory pressure, a forwarded body over 2 MiB is sent again for 60 s instead of getting 429. A killed entry node may hold transfer slots for 300 s.
 - `silent-nodes.lua` cannot tell a full node from a frozen one over TLS. A Kubernetes Service still uses a node that reaches the store but no peer.
 - Unread WebSocket responses are in no account. `COMMIT; BEGIN IMMEDIATE` in one request keeps the old lock time. The recount of deferred keys ignores `cancel`.

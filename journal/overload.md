@@ -57,7 +57,7 @@ So the shares are rough, and often too low. Each entry is one run.
 
 No light request failed in these runs, and light tenants had recovered when the overload ended. Their p99 was 25-32 ms at 1.2 times, and up to 1.3 s above that, against 82-243 ms before.
 **From twice the capacity on, the node trades much goodput for quick refusals, and more than the table of costs explains.** Part of that is the host: compression took 3.3, 4.9 and 6.7 µs for each commit in three profiles.
-Another part may be that each oldest refusal submits an empty job to look for a spare thread, which takes a request's turn. With 20 ms before that, two runs at twice the capacity had 60% and 48%, and light p99s of 63 and 88 ms.
+Another part may be that each oldest refusal submits an empty job to look for a spare thread, which takes a request's turn. An overloaded node now waits 20 ms before that, unlike in the table. Two runs with it at twice the capacity had 60% and 48%, and light p99s of 63 and 88 ms.
 
 Bound by misses, one database of 600 MB on two cores with a cache of 128 MiB served 2,600 updates a second across zones. At four times that, it accepted 1,100-2,000, with a median of 110 ms, or two misses, and no timeout or failed light request.
 The generator was up to 1.3 s late. With 500 databases that outgrew their cache at 5,000 commits a second on two cores, half were refused and none timed out.

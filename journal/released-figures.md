@@ -212,3 +212,83 @@ overloaded its machine:
 
 Caches and stored bytes grow until the active set has drifted through all databases, which takes 17 minutes. In another
 such run, the cache files had 3.7 GB in total after 18 minutes, and 3.8 GB after 24 and 30.
+
+## The figures of 0.5.0
+
+"This release" is 0.5.0. [The manual](../docs/performance.md) has the method.
+
+### The standard workload
+
+Three nodes of 8 cores take 4,500 commits a second for 120 s, on one bucket. This release alternated three times with the previous one, and on another host three times with the first build.
+Cells have the range of those runs. The floor's p99 was 10.3-10.4 ms in all.
+
+| | This release | The previous one | This release, other host | The first build | Target |
+|---|---|---|---|---|---|
+| Commit p99 (ms) | **14.14-14.27** | 14.56-14.62 | **14.30-14.53** | 15.07-15.23 | 1.35 × floor: 14.0 |
+| Commit p99.9 (ms) | **17.8-18.4** | 18.0-18.5 | **18.4-18.6** | 17.8-18.2 | 17 |
+| Read p99 (ms) | 11.4-11.6 | 11.8-11.9 | 11.6-11.8 | 12.2-12.3 | 1.15 × floor: 11.9 |
+| Import p99, 10 MB (ms) | 411-443 | 414-421 | 411-437 | 146-151 | |
+| Node CPU per commit (µs) | **408-424** | 620-629 | **433-464** | 678-716 | 300 |
+| Store writes; all requests per commit | 0.247; 0.37 | 0.242; 0.44 | 0.247; 0.37 | 0.232; 0.33 | 0.25 writes |
+| Bytes uploaded per payload byte | 2.83 | 3.07 | 2.85 | 3.57 | 3.2 |
+| Shard moves | 0 | 10-36 | 0 | 0 | 0 |
+| Peak node memory (MB) | 1,219-1,230 | 958-991 | 1,230-1,249 | 1,289-1,307 | 2,000 |
+
+The application workload had a commit p99 of 19.5 ms beside the standard one's 18.7, in one run of an earlier build, with one node each on a busy machine (target: within 1 ms).
+
+### Three zones
+
+Six nodes took 9,000 commits a second for 120 s, once. The test store's nominal 1 ms between zones measures about 2.2 ms.
+
+| Floor p99 | Commit p99 (target 16 ms) | p99.9 (target 18 ms) | Read p99 | Store writes per commit | Bytes per payload byte |
+|---|---|---|---|---|---|
+| 10.6 | 15.9 | **25.4** | 13.8 | 0.69 | 4.5 |
+
+Earlier builds had a p99 of [14.6 ms in shorter runs, and far more on busy hosts](earlier-figures.md#three-zones-and-capacity-before-the-release).
+
+### Interfaces and PostgreSQL
+
+These rows are from earlier builds of this release:
+
+| Load | Result | Target |
+|---|---|---|
+| `closed-loop --databases 1`, on 4 cores | 14,200 commits a second | |
+| `bench/dependent_transactions.py` | 93 transactions a second; a p99 of 26 ms without contention | 50; 30 ms |
+| `bench/compare-postgres`, on a busy machine: commits and reads for each CPU second | **1.16 and 0.66** times PostgreSQL 15's | 3 and 2 times |
+| The example `measure_interfaces`: node CPU for a 4 KB commit, without TLS and with it | Pipeline 145 and 173 µs; cursor 152 and 176; WebSocket 187 and 221 | |
+| The example `measure_replicas`: a pull after one commit to 1 GB | 8-12 KB, at a p99 of 12.3 ms | 100 KB; 30 ms |
+| The same: commit p99 beside 10,000 replicas that poll each second, in two runs | 14.7 and 19.8 ms | 20 ms |
+
+PostgreSQL has prepared statements, one table for all tenants, and only its local disk. Build its driver with
+`cargo build --release --manifest-path bench/peers/Cargo.toml -p flotilla-postgres-benchmark`.
+[The journal](request-path-structure.md#what-stands-in-the-way) names the obstacle to each target.
+
+### Old and large data
+
+One run each, of earlier builds of this release and one node, on virtual machines of 8 cores unless stated.
+
+| Scenario | Result |
+|---|---|
+| `aged`, an hour on a saturated machine, with a history of one minute | Minutes 10-20 and 50-60: p99 52 and 44 ms, 1.69 and 1.71 GETs per commit; at most 2.2 stored bytes per live byte |
+| `long-tail`, 2,000,000 databases | p99: 14.7 ms for warm commits, 33 ms for first ones, 24 ms for creations. Against 10,000 databases: 1.12 times the peak memory, 1.02 times the bytes, 1.08 times the takeover. `verify` takes 23 s |
+| A start with an empty cache and that many | 0.65 s, as with 10,000, but at first **1.75 times** the memory |
+| `scans --cold`, 4 GB on a link of 200 MB/s | 17.4 s, of which the download needs 15 |
+| `restores`, at 100 commits a second | 0.6 s for 10 MB, and at most 6.6 s for 1 GB. Other databases' p99 was 13.9 and 18.2 ms |
+| `bucket-loss`, 100,000 databases on three nodes and 32 cores | All served again after 15 s, at most 6.6 s old |
+| `archive-outage`, 10 minutes | Commit p99 13.3 ms before, and 13.8 ms during it. The archive caught up in 151 s |
+| `soak --archive`, with a history of two minutes | 5.6, 6.3, 6.9 and 6.8 GB stored in the quarters of 10 minutes |
+
+### Separate machines
+
+[Fifteen nodes of 8 cores in three zones](../bench/fleet/README.md) took 60,000 commits a second on 400,000 databases for 110 s, once. With the stores and the generators they had 40 virtual machines, whose traffic passes through
+tunnels with a round trip of at least 2 ms. Their hosts stole 1-3 cores of half of the measured nodes. After 63 s, all traffic of one zone's five nodes and its log store was dropped.
+
+| Measure | Result | Target |
+|---|---|---|
+| Commit p50 and p99 before that | 27 and **183 ms** | 16 ms |
+| The first commit of the databases that waited | Half after 4.8 s, 90% after **7.6 s**, the last after **11.7 s** | 5 s |
+| Commits through survivors that failed afterwards | **87,000** of 2.8 million, nearly all refused by overloaded nodes | None |
+| Commit p99 from 15 s after the loss | **885 ms** | 20 ms |
+| The final check | Found all 6.9 million acknowledged commits | |
+
+The journal has [two runs of earlier builds](fleet.md#the-loss-of-a-zone-on-the-smallest-cluster), one with a p99 of about 55 ms on quieter hosts, and [two on forty nodes](where-the-time-goes.md).

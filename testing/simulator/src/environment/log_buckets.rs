@@ -19,6 +19,8 @@ pub const ARCHIVE_BUCKET: usize = 900;
 pub const COPY_MACHINE: usize = 99;
 pub const COPY_BUCKET: usize = 902;
 pub const MAIN_NAME: &str = "s3://main";
+/// The node on a copy of this name does not state that it has a copy when it opens its archive.
+pub const UNDECLARED_COPY_NAME: &str = "s3://undeclared-copy";
 
 /// The options of the node on `COPY_MACHINE`.
 #[derive(Clone, Debug, Default)]
@@ -97,7 +99,7 @@ impl Store {
             allows_shorter_retention: true,
             archive_url: has_archive.then(|| format_archive_url(ARCHIVE_BUCKET)),
             allows_other_archive: true,
-            is_copy: machine == super::COPY_MACHINE,
+            is_copy: machine == COPY_MACHINE && self.get_main_name(machine) != UNDECLARED_COPY_NAME,
             allows_archive_adoption: self.allows_adoption(machine),
             main_name: self.get_main_name(machine).to_owned(),
             connect_archive: Arc::new(move |url| {

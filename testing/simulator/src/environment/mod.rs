@@ -15,8 +15,8 @@ pub use disk::Disk;
 pub use interception::{Effect, Interception, Phase};
 pub use link::{Link, LinkProfile};
 pub use log_buckets::{
-    ARCHIVE_BUCKET, COPY_BUCKET, COPY_MACHINE, CopyOptions, MAIN_NAME, ZONE_COUNT,
-    format_archive_url, format_bucket_key, format_zone_name,
+    ARCHIVE_BUCKET, COPY_BUCKET, COPY_MACHINE, CopyOptions, MAIN_NAME, UNDECLARED_COPY_NAME,
+    ZONE_COUNT, format_archive_url, format_bucket_key, format_zone_name,
 };
 pub use network::{Network, NetworkProfile};
 pub use platform::{EXTENSIBLE_REQUEST_TIMEOUT, SimulatedPlatform, get_true_unix_time};

@@ -23,7 +23,7 @@ use crate::failure::{Failure, require};
 use crate::faults::COPY_LOG_BUCKETS;
 use crate::machine::Machine;
 
-const COPY_NAME: &str = "s3://copy";
+pub(super) const COPY_NAME: &str = "s3://copy";
 /// Enough for a node to start, seal all logs and collect them.
 const RUN_TIME: Duration = Duration::from_secs(20);
 
@@ -280,15 +280,11 @@ fn cut_copy_from_archive(cluster: &Cluster) -> Interception {
     })
 }
 
-/// A node that is told to run on a copy names the archive of a stopped cluster of release 0.5.0.
-pub async fn run_copy_with_unnamed_archive() -> Result<(), Failure> {
+/// A node on the copy `main_name` names the archive of a stopped cluster of release 0.5.0.
+pub async fn run_copy_with_unnamed_archive(main_name: &'static str) -> Result<(), Failure> {
     let cluster = create_stopped_cluster_with_archive().await?;
     remove_main_name_from_archive(&cluster);
-    let options = CopyOptions {
-        main_name: COPY_NAME,
-        log_bucket_numbers: Vec::new(),
-        allows_adoption: false,
-    };
+    let options = CopyOptions { main_name, log_bucket_numbers: Vec::new(), allows_adoption: false };
     let (copy, writes) =
         (cluster.create_copy_node(options).machine, observe_archive_writes(&cluster, true));
     let outage = random::generate_bool(0.5).then(|| cut_copy_from_archive(&cluster));

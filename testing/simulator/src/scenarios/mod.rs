@@ -221,6 +221,8 @@ pub enum Scenario {
     ArchiveAdoptionDuringOutage,
     /// A node on a declared copy has the archive of a stopped cluster, which names no main bucket.
     CopyWithUnnamedArchive,
+    /// The same without `--store-is-copy`.
+    UndeclaredCopyWithUnnamedArchive,
     /// A node starts on a copy with the original's name, whose generation is damaged.
     CopyWithDamagedGeneration,
     /// A stopped cluster with log buckets has a damaged generation.
@@ -827,7 +829,14 @@ impl Scenario {
                 copied_main_bucket::run_archive_adoption(std::time::Duration::from_secs(5)).await
             }
             Self::CopyWithUnnamedArchive => {
-                copied_main_bucket::run_copy_with_unnamed_archive().await
+                copied_main_bucket::run_copy_with_unnamed_archive(copied_main_bucket::COPY_NAME)
+                    .await
+            }
+            Self::UndeclaredCopyWithUnnamedArchive => {
+                copied_main_bucket::run_copy_with_unnamed_archive(
+                    crate::environment::UNDECLARED_COPY_NAME,
+                )
+                .await
             }
             Self::CopyWithSameArchive => copied_main_bucket::run_copy_with_same_archive().await,
             Self::RehearsedUpgrade => copied_main_bucket::run_rehearsed_upgrade().await,

@@ -145,6 +145,14 @@ fn declared_copy_does_not_take_the_archive_of_an_earlier_release() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an archive of 0.5.0 names no main bucket")]
+fn undeclared_copy_does_not_take_the_archive_of_an_earlier_release() {
+    let failure_count =
+        count_failures(Scenario::UndeclaredCopyWithUnnamedArchive, 2, "a copy has written");
+    assert_eq!(failure_count, 0, "known issue: an archive of 0.5.0 names no main bucket");
+}
+
+#[test]
 fn copy_adopts_the_archive_of_a_stopped_original() {
     assert_seeds_pass(Scenario::ArchiveAdoption, 6);
 }

@@ -110,6 +110,18 @@ fn bursts_fixed_clients_and_outages_are_not_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a closed loop keeps an overload")]
+fn fixed_clients_are_not_refused_after_an_overload() {
+    let count_arrivals = |time_ms, waiter_count| match time_ms {
+        ..10_000 => 10,
+        _ => 1000_usize.saturating_sub(waiter_count).min(10),
+    };
+    let outcome = simulate_resource(Model { count_arrivals, ..PROCESSOR });
+    let last_time_ms = *outcome.refusal_times_ms.last().unwrap();
+    assert!(last_time_ms < 15_000, "known issue: a closed loop keeps an overload");
+}
+
+#[test]
 fn expected_burst_that_does_not_end_is_refused() {
     let outcome =
         simulate_resource(Model { count_arrivals: |_, _| 10, has_burst: true, ..PROCESSOR });
