@@ -33,6 +33,7 @@ Relief for a full link stays as it was. Its evidence and its remedy, equal loads
 | Idle cores are free | On virtual machines, a node had 1.2-1.9 idle cores while its host took 3-4, and its jobs started within 3 ms. Its log and checkpoints fell behind, and it refused 13,000 commits | Idle time is reduced by the stolen fraction, and 40% of that counts as busy |
 | A peer is healthy with 75% of its processor | A tunnel took a third of each machine, so none was | Peers must have 35 points more than the starved node |
 | Stolen time is enough for a drain | Four of 18 nodes were drained, three of them for hosts that were quiet again after 10-20 s. Two idled through a zone's loss, in which the others refused 28,000 commits | It causes only relief. A probation ends early when peers are overloaded |
+| Cores that were idle during refusals are unusable for 10 minutes | Refusals outlast their cause. A node that had had a short overload published none of its 0.25 idle cores, and took no relief while two peers refused | Only the least idle cores since then count. This has only a unit test |
 | The weight affects only the orphans | Balancing gave the node those shards a moment later | A lowered weight also limits balancing |
 
 ## Results

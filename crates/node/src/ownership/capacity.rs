@@ -99,6 +99,8 @@ impl CapacityMeter {
         };
         self.overload.take_if(|(end_time, _)| now >= *end_time);
         self.unusable_cores.take_if(|(end_time, _)| now >= *end_time);
+        // Refusals outlast their cause, so cores that were idle during them may prove usable.
+        self.unusable_cores.iter_mut().for_each(|(_, cores)| *cores = cores.min(idle_cores));
         self.busy_time = match is_busy {
             _ if has_new_shard || self.overload.is_some() => Duration::ZERO,
             true => self.busy_time + interval * (1 + u32::from(saturation.is_refusing)),
@@ -215,6 +217,15 @@ mod tests {
             record_samples(&mut meter, count, [0.25, 0.75], Saturation::default(), false);
             assert!((meter.get_capacity().idle_cores - expected_cores).abs() < 0.01);
         }
+    }
+
+    #[test]
+    fn cores_that_the_node_has_used_since_its_refusals_are_capacity_again() {
+        let mut meter = CapacityMeter::default();
+        record_samples(&mut meter, 4, [0.75, 0.25], REFUSING, false);
+        record_samples(&mut meter, 1, [1.0, 0.0], Saturation::default(), false);
+        record_samples(&mut meter, 200, [0.75, 0.25], Saturation::default(), false);
+        assert!((meter.get_capacity().idle_cores - 0.25).abs() < 0.01);
     }
 
     #[test]
