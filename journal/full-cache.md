@@ -1,0 +1,62 @@
+# A full cache evicts by database
+
+## Problem
+
+Every cluster outgrows its disk cache. From then on, the standard load had a commit p99 of 23 ms on one bucket and 73 ms across zones, because 6-7% of its commits waited for the main bucket. The p99 needs that share under 1%.
+Each tenth of a second a database becomes active, which alone is 0.67% of the commits if each has one miss. [What one miss costs](page-waits.md) is a separate entry.
+
+The cache ranked single blocks. A block of an active database is read about once in its active time, so its own history says nothing. New blocks left first, standbys kept half of the cache, and a database was loaded only after 16 misses within seconds.
+
+## Design
+
+One miss delays a commit as much as many in parallel, so the unit is the database. A hit costs its size times the time until its next request, and the cache evicts the highest cost. The prediction is the mean interval plus the idle time.
+That is the rule for renting or buying: an idle database leaves once it has used a fixed number of byte-seconds, whatever its size. The cost of the last evicted database is then a price, which also decides what is worth a download.
+
+| Part | Why |
+|---|---|
+| The cost uses the *cached* bytes, and blocks leave a large database by recency | Its hot range stays, and its scan evicts mostly itself |
+| An interval counts as at most four times the mean | Otherwise a database that returns after 800 s is evicted again at once |
+| A load needs a quarter of the price | When the active data does not fit, loads would only evict each other |
+| The last thirty-second of the writes is exempt | A prefetch must last until it is read |
+| A scan's misses count as requests, up to an eighth of the cache | A full cache otherwise loads no idle database for a scan |
+
+## Each change
+
+A quarter of the standard load on each of three nodes, with zones, on a busy machine. So these are shares of commits that took a round trip to the main bucket or waited behind one, and no latencies. One run each.
+*Young* has 2,500 databases. *Aged* has 625, and four times faster drift and snapshots, so that each database returns with the size that it has grown to.
+
+| Build | Young, 2.5 times the cache | Aged, 1.9 times | Aged, 3.1 times |
+|---|---|---|---|
+| Blocks by their own history (`1f48aa54`) | 6.2% | 14% | |
+| Eviction by database; loads from the first misses on; standbys at 64 times the cost (`530ea34c`) | 0.18% | 0.35% | 0.80%, of which 0.19 during loads |
+| With [suspension](page-waits.md), and loads from the first request on; one node | | 0.12% | 0.58%, of which 0.10 during loads |
+
+The three parts of the second row were not measured apart on a node. On the aged trace, a model of whole databases gives 0.67% for plain recency and 0.59% for the cost. With random sizes and pauses it gives 0.41% and 0.25%.
+So most of the gain is the unit, and the size is what takes a young cluster far below 0.67%. The simulator's `drift-on-full-cache` had 7.6% before, and requires under 1%.
+
+**The pace of a load.** One node, databases of 150 MB that become active at 60-180 commits a second.
+
+| Store, class | Time of a load | Commits that waited |
+|---|---|---|
+| Zones, unpaced | 0.8-1.4 s | 19-66 |
+| One bucket, as a deferrable prefetch | 10-35 s | 85-1,247 |
+| One bucket, at the pace of a move (chosen) | 2.4-3.9 s | 30-176 |
+
+An unpaced load on one bucket was not built: its 8 MiB in flight would delay the log by 130 ms on a link of 60 MB/s.
+
+**Standbys.** At a fixed 64 times the cost, they kept 23 MB of the aged load's cache of 146 MB at 1.2-1.6 times, and nothing at 2.4. At 16 times (`72362c26`), they kept 41-56 MB and still 30 at 3.1 times, but then every returning database missed.
+[A zone's loss](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches) showed cold successors beside a miss rate far below 1%. So the factor now rises from 8 to 64 with the share of misses, between 0.25% and 0.5%. Its own effect on a takeover is not measured.
+
+## Not kept
+
+| Idea | Result |
+|---|---|
+| Predict a pause as long as the database's previous one | In the model, 0.32% instead of 0.59% on the aged trace. But all pauses of the generator are equal. With random ones it gives 0.27% instead of 0.25%, so it would only fit the benchmark |
+| Weigh the idle time more once it exceeds the mean | 0.59-0.61% in the model: no gain |
+| Serve misses from a copy of recent packs in the zone | Not built. What misses is old |
+
+## An hour with the default cache
+
+One node with zones, at `4061afbb`, reached 1.9 times its cache. In no minute did over 0.41% of the commits wait for a page. In the last ten, 0.08% were first commits and 0.09% came during a load, against 0.02% for the offline optimum.
+**Its latencies are no evidence,** and its final check was stopped after 50 databases had timed out: builds starved its three cores from the second minute on. The cache was on tmpfs, where each read passes through another thread.
+During that check, 96 scans at once made it evict about 80 MB/s. An hour on three quiet nodes is still owed.
