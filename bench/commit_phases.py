@@ -131,7 +131,9 @@ def print_waits(commits: list[Commit]) -> None:
     latencies_us = defaultdict(list)
     for commit in commits:
         latencies_us[classify_wait(commit)].append(commit.latency_us)
-    print("\n| Wait | Commits (%) | The slowest 1% (%) | p50, ms | p99, ms |\n|---|---|---|---|---|")
+    print(
+        "\n| Wait | Commits (%) | The slowest 1% (%) | p50, ms | p99, ms |\n|---|---|---|---|---|"
+    )
     for name, values_us in sorted(latencies_us.items()):
         shares = [100 * len(values_us) / len(commits), 100 * slowest_counts[name] / len(slowest)]
         print_row(name, [*shares, *compute_percentiles_ms(values_us, [50, 99])])
