@@ -74,6 +74,12 @@ for (const [name, schema, sql, expectedError] of [
      DROP TABLE items; CREATE TABLE items AS SELECT * FROM copy; DROP TABLE copy`,
     /syntax error/,
   ],
+  [
+    "a table rebuild that begins with RENAME",
+    ITEMS,
+    "ALTER TABLE items RENAME TO old; CREATE TABLE items (code TEXT PRIMARY KEY); DROP TABLE old",
+    /no such table/,
+  ],
   ["an update of a text key", ITEMS, "UPDATE items SET code = 'b'", /matches no row/],
   [
     "a row with NULL in its key",
@@ -175,6 +181,14 @@ for (const sql of ["DROP TABLE items", "ALTER TABLE items DROP COLUMN note"]) {
     return !(await captureError(replica.push())) && hasRows(server, LIST_CHILDREN, [1]);
   });
 }
+
+testKnownIssue("Turso pushes the DROP of a table that the replica has written", async () => {
+  const { server, replica } = await prepareTursoPush(
+    `${ITEMS}; ${FAMILY}`,
+    "INSERT INTO items VALUES ('b', 1, 2); DROP TABLE items; DELETE FROM children WHERE id = 2",
+  );
+  return !(await captureError(replica.push())) && hasRows(server, LIST_CHILDREN, [1]);
+});
 
 testKnownIssue("Turso can pull after another writer has taken its unique value", async () => {
   const schema = "CREATE TABLE items (code TEXT PRIMARY KEY, value UNIQUE)";

@@ -172,7 +172,7 @@ impl Balancer {
     pub(super) fn create_placement_among(&self, usages: Vec<Usage>) -> Placement {
         let (now, mut saturation_time) =
             (self.runtime.get_monotonic_time(), self.saturation_time.lock());
-        if usages.iter().any(|usage| usage.is_saturated || usage.capacity.is_overloaded) {
+        if usages.iter().any(|usage| usage.is_saturated) {
             *saturation_time = Some(now);
         }
         let mut placement = Placement::new(usages, self.shard_count, self.base_load);

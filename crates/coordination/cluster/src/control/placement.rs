@@ -218,7 +218,7 @@ impl Placement {
         }
         // Its count may be low because it has given relief, which further shards would undo.
         if self.has_recent_saturation
-            && receiver.load >= (1.0 - 2.0 * LOAD_TOLERANCE) * self.get_fair_load()
+            && receiver.load > (1.0 - 2.0 * LOAD_TOLERANCE) * self.get_fair_load()
             && f64::from(receiver.shard_count) > DRIFT_TOLERANCE * self.fair_shard_count
         {
             return self.plan_relief(receiver).into_iter().collect();

@@ -183,6 +183,14 @@ fn member_that_has_given_relief_does_not_ask_for_shards_again() {
 }
 
 #[test]
+fn idle_member_asks_for_its_share_after_a_saturation() {
+    let mut model = Model::new(2, 1, [0.0; 35]);
+    model.0[1] = (35..50).map(|id| (ShardId(id), 0.0)).collect();
+    let placement = Placement { has_recent_saturation: true, ..model.create_placement() };
+    assert_eq!(placement.plan_requests(&model.get_usage(1), |_| true, 0).len(), 1);
+}
+
+#[test]
 fn member_with_few_shards_and_its_share_of_the_load_gets_no_busy_shard() {
     let mut model = Model::new(2, 1, [[0.0; 10], [20.0; 10], [20.0; 10]].concat());
     model.0[1] = (30..40).map(|id| (ShardId(id), 39.0)).collect();
