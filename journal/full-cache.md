@@ -47,6 +47,26 @@ An unpaced load on one bucket was not built: its 8 MiB in flight would delay the
 **Standbys.** At a fixed 64 times the cost, they kept 23 MB of the aged load's cache of 146 MB at 1.2-1.6 times, and nothing at 2.4. At 16 times (`72362c26`), they kept 41-56 MB and still 30 at 3.1 times, but then every returning database missed.
 [A zone's loss](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches) showed cold successors beside a miss rate far below 1%. So the factor now rises from 8 to 64 with the share of misses, between 0.25% and 0.5%. Its own effect on a takeover is not measured.
 
+## Where the time goes
+
+`PHASES=1 bench/run-case full-cache-zones`: three nodes at the full standard load, once before (`a09622c7`) and once after (`e5085766`). The limit is that of [a young cluster](where-the-time-goes.md#one-quiet-machine), a p99 of 14.1 ms.
+Misses are those of the last two minutes, at 2.5-3.2 times the cache. The optimum is `bench/cache_misses.py`'s bound for a cache of whole databases that knows the trace.
+
+| Share of the commits (%) | Before | After | Offline optimum |
+|---|---|---|---|
+| The first after an idle time | 0.62 | 0.22 | 0.02 |
+| During that database's load | 0.10 | 0.01 | 0 |
+| Of an active database | 5.58 | 0.20 | 0 |
+| Over 5 ms behind another writer | 4.39 | 0.60 | 0 |
+
+| Phase: p50; p99 (ms) | generator | transit | pages | lock | execution | batch | store | release | Total |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 3.6; 80 | 17; 137 | 0; **73** | 0.04; **67** | 1.2; 24 | 1.1; 18 | 17; 79 | 1.4; 16 | 56; 269 |
+| After | 2.0; 59 | 11; 103 | 0; **0** | 0.03; **12** | 0.8; 17 | 1.1; 15 | 15; 64 | 1.1; 13 | 38; 201 |
+
+**Both runs had saturated cores,** and bare PUTs had a p99 of 45-49 ms. So only the misses and the phase `pages` are evidence, and the waits behind other writers are too high. [The manual](../docs/performance.md#a-full-cache) has the totals on a quiet machine: within 15% of the limit.
+The gap to the optimum is mostly foresight: it evicts a database at its last request, and an imported one between two requests.
+
 ## Not kept
 
 | Idea | Result |

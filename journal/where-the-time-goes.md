@@ -1,5 +1,7 @@
 # Where a commit's time goes at full size
 
+[A full cache](full-cache.md#where-the-time-goes) and [a zone's loss with full caches](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches) have their own tables. The phase "load" is now `pages` and `lock`.
+
 ## The question for separate machines
 
 One machine cannot run forty nodes, four stores and the generators at 60,000 commits a second with three zones. Which phase of a commit has the tail when each has its own machine, and
