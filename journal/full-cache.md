@@ -80,3 +80,24 @@ The gap to the optimum is mostly foresight: it evicts a database at its last req
 One node with zones, at `4061afbb`, reached 1.9 times its cache. In no minute did over 0.41% of the commits wait for a page. In the last ten, 0.08% were first commits and 0.09% came during a load, against 0.02% for the offline optimum.
 **Its latencies are no evidence,** and its final check was stopped after 50 databases had timed out: builds starved its three cores from the second minute on. The cache was on tmpfs, where each read passes through another thread.
 During that check, 96 scans at once made it evict about 80 MB/s. An hour on three quiet nodes is still owed.
+
+## Later runs
+
+The manual's table is of `24901af0`. `c0b02f61`, with all changes to misses, then alternated three times with 0.5.0, beside other cases on one machine. **Its host starved two of its three runs** (floors of 38-100 ms), so each range of it has only counts and processor times from all three.
+
+| Case | `c0b02f61` | 0.5.0 |
+|---|---|---|
+| Zones, 5 to 10 times the cache: p99 of each minute (ms) | 69, 74, 75, 76, 96; starved: 81-764 | 75-179 |
+| Zones, 1.7 to 3.3 times, not tuned to: seed 7, exponent 0.8, databases of 150 KB | 59, 17, 18, 18, 43; starved: 22-887 | 72-98 |
+| Its requests that waited | 1.1-1.3% in the first minute, then 0.7-1.0% | |
+| A young cluster; links of 60 MB/s: p99 (ms) | 15.2; 20.4 | 21; 26, in the best runs, with floors of 13-15 |
+| 20,000 commits a second on 8 cores for 30 s, data within the cache: µs for each; p99 (ms) | 236-294; 16-19 | 231-282; 16-18 |
+| The same for 60 s with a cache of 1 GiB: µs for each; failed of 1.2 million | 380-435; 81,000-175,000 | 488-553; 226,000-454,000 |
+
+The application workload saturated its four cores with both builds, and both takeover cases gave no output, so those are not compared.
+
+## What stands in the way
+
+- **A flatter skew** leaves no margin at three times: 0.9% of the requests wait, and the p99 is a miss as soon as a few hits are late. In a cluster of minutes, the active databases are then about as large as the cache.
+- **At ten times,** a fifth of the requests wait, so the p99 is the 95th percentile of a miss, and any second round trip decides it. One bucket has not had a quiet run with the later changes.
+- **At 20,000 commits a second,** a full cache costs 1.5-1.6 times the processor time, against a target of 1.3, and commits still time out. Each miss is a signed GET, a block written to the disk, and a second run of its request. That was not profiled.
