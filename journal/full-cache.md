@@ -94,7 +94,7 @@ The manual's table is of `24901af0`. `c0b02f61`, with all changes to misses, the
 | 20,000 commits a second on 8 cores for 30 s, data within the cache: µs for each; p99 (ms) | 236-294; 16-19 | 231-282; 16-18 |
 | The same for 60 s with a cache of 1 GiB: µs for each; failed of 1.2 million | 380-435; 81,000-175,000 | 488-553; 226,000-454,000 |
 
-The application workload saturated its four cores with both builds, and both takeover cases gave no output, so those are not compared.
+The application workload saturated its four cores with both builds, and both takeover cases gave no output within their 160 s, so those are not compared.
 
 ## What stands in the way
 

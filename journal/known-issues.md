@@ -48,6 +48,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - With a long `--read-lease`, a sealed and isolated node may keep writing reports, and stop a starting node's archiver. A loss of the main bucket during a node's wait for the archive may leave its shards unarchived.
 - A SQLite export whose status was sent broke in 3 of 2,602 runs during drains, although the manual says that a transfer restarts.
 - Loads of cold databases count as a burst of transfers, which may delay the detection of a slow link while the cache is full.
+- On MinIO, the PUTs of a starting node's probe were once reset for up to 57 s in a row, which delayed three starts.
 - The sweep of probes lists all of `log/` on S3 Express. If all GETs to one log store fail, a sealer can wait 3 s for its identity.
 - A node whose backlog filled its link was once [fenced after a stall](bugs/slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
 - A token secret that was replaced under 0.2.0 is never recorded as retired.
