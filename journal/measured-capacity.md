@@ -42,6 +42,7 @@ Three nodes of one core at half of it, and eight busy loops beside one: from 20 
 Three runs of a later build shared a saturated machine, on which the same load took up to half as much processor time again. Two failed no commit. In the third, the two peers then used 82-85% of their cores, and refused 1,590.
 In a timed run, the node was drained 1.8 s after the loops began, its last shard had left after about 4.5 s, and none returned in the next 45 s. While a compiler left the peers no idle time, it kept its shards for 25 s, and refused nothing.
 A production build of `e5085766`, beside other benchmarks, failed 5,031 commits: the peers used 88% of their cores, and the starved node kept a tenth of the shards on average.
+On a quieter machine, `04b1b398` drained it fully, and still failed 4,537, again with a peer at 88%.
 
 [The fleet](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches) has the loss of a zone on separate machines.
 
