@@ -26,7 +26,8 @@ pub struct LogConfig {
     pub eager_repeat_count: u32,
     pub read_lease: Duration,
     pub segment_period: Duration,
-    /// The limit on entries that are not in segments, all of which a sealer must read.
+    /// The limit on entries that are not in segments, all of which a sealer must read. See also
+    /// `Log::exempt_entries_of_outage`.
     pub max_unsegmented_bytes: u64,
     /// Until `Log::set_has_history`.
     pub has_history: bool,
@@ -75,6 +76,8 @@ pub struct Log {
     pub(crate) checkpointed_lsn: AtomicU64,
     /// The size of all entries, durable or not, that no published segment holds.
     pub(crate) unsegmented_bytes: AtomicU64,
+    /// The oldest of those bytes, which do not count towards `max_unsegmented_bytes`.
+    pub(crate) exempt_bytes: AtomicU64,
     pub(crate) upload_signal: Notify,
     pub(crate) segment_signal: Notify,
     is_fenced: AtomicBool,
@@ -129,6 +132,7 @@ impl Log {
             durable_lsn: AtomicU64::new(0),
             checkpointed_lsn: AtomicU64::new(0),
             unsegmented_bytes: AtomicU64::new(0),
+            exempt_bytes: AtomicU64::new(0),
             upload_signal: Notify::new(),
             segment_signal: Notify::new(),
             is_fenced: AtomicBool::new(false),
@@ -226,7 +230,18 @@ impl Log {
 
     /// Returns how many more bytes may be appended before segments are too far behind.
     pub fn get_free_bytes(&self) -> u64 {
-        self.config.max_unsegmented_bytes.saturating_sub(self.get_unsegmented_bytes())
+        let max_bytes =
+            self.config.max_unsegmented_bytes + self.exempt_bytes.load(Ordering::Relaxed);
+        max_bytes.saturating_sub(self.get_unsegmented_bytes())
+    }
+
+    /// While the main bucket stores nothing, no takeover can begin and no snapshot frees a record. The limit on
+    /// unsegmented bytes then bounds nothing that the write budget does not, so up to `max_bytes` are exempt. They stay
+    /// so until they are in segments, or the end of the outage would stop the writes. Call it periodically.
+    pub fn exempt_entries_of_outage(&self, max_bytes: u64) {
+        if !self.buckets.is_main_bucket() && self.log_store.are_all_writes_stalled() {
+            self.exempt_bytes.store(self.get_unsegmented_bytes().min(max_bytes), Ordering::Relaxed);
+        }
     }
 
     /// Returns 0 while segments keep up, with one group in flight and the next one filling, and 1 at their limit.

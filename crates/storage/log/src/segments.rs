@@ -248,6 +248,8 @@ impl Log {
             Ok(SwapOutcome::Superseded(_)) | Err(_) => return false,
         }
         self.unsegmented_bytes.fetch_sub(size as u64, Ordering::Relaxed);
+        let subtract_size = |bytes: u64| bytes.saturating_sub(size as u64);
+        self.exempt_bytes.update(Ordering::Relaxed, Ordering::Relaxed, subtract_size);
         self.forget_groups(store, dropped_groups, has_history);
         true
     }

@@ -91,13 +91,14 @@ impl OwnedShards {
     }
 
     async fn schedule_snapshots(self: Arc<Self>) {
-        let ShardContext { runtime, budget, log, .. } = &*self.context;
+        let ShardContext { runtime, budget, log, config, .. } = &*self.context;
         let mut tick_time = runtime.get_monotonic_time();
         let mut revocation_time = tick_time;
         loop {
             runtime.sleep(TICK).await;
             let now = runtime.get_monotonic_time();
             let pressure = get_memory_pressure();
+            log.exempt_entries_of_outage(config.max_backlog_bytes);
             budget.set_paused(log.get_free_bytes() == 0 || pressure == MemoryPressure::Critical);
             budget.export_gauges();
             let mut shards = self.inspect_shards();

@@ -17,6 +17,7 @@ use super::random_faults::draw_background_faults;
 use super::script::wait_for_condition;
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Phase, StoreRequest};
 use crate::executor::random::{self, choose_item};
 use crate::executor::{self, sleep};
 use crate::failure::{Failure, require};
@@ -116,6 +117,71 @@ pub async fn run_lost_catalog_block() -> Result<(), Failure> {
     })?;
     cluster.store.replace_object(&key, backup);
     check_databases(&cluster, &models).await
+}
+
+/// The owner is killed while databases enter and leave the catalog, and all blocks are then damaged. Its successor must
+/// serve the shard, and each database must have its last state or the error of its block, until that is restored.
+pub async fn run_takeover_with_damaged_blocks() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node = NodeConfig {
+        snapshot_period: Duration::from_millis(choose_item(&[150, 400])),
+        catalog_block_bytes: choose_item(&[100, 400]),
+        max_idle_database_bytes: choose_item(&[0, 10_000]),
+        ..config.node
+    };
+    let (cluster, shard) = (Cluster::new(config), ShardId(0));
+    cluster.start_machines(1).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    let models = create_databases(&cluster).await?;
+    for _ in 0..6 {
+        // More records then fall between a manifest's content and its response.
+        let phase = choose_item(&[Phase::Request, Phase::Response]);
+        let delay = Effect::Delay(Duration::from_millis(choose_item(&[0, 100, 300])));
+        let slow_manifests = cluster.intercept_store(phase, delay, StoreRequest::is_manifest_write);
+        let end_time = executor::get_time() + random::generate_log_uniform_duration(1024..4096);
+        let run_client = async |models: &[RefCell<Model>]| {
+            while executor::get_time() < end_time {
+                change_database(&cluster, &models[random::generate_integer(0..models.len())])
+                    .await?;
+                let pause = random::generate_log_uniform_duration(8..1024);
+                sleep(pause.min(end_time.saturating_sub(executor::get_time()))).await;
+            }
+            Ok::<_, Failure>(())
+        };
+        try_join_all(models.chunks(DATABASE_COUNT / CLIENT_COUNT).map(run_client)).await?;
+        cluster.machines[0].kill();
+        cluster.machines[0].disk.erase();
+        drop(slow_manifests);
+        sleep(Duration::from_secs(1)).await;
+
+        let blocks = cluster.read_manifest(shard).unwrap_or_default().catalog.blocks;
+        let invert_block_bytes = || {
+            for block in &blocks {
+                let key = format_pack_key(shard, block.pack);
+                let mut bytes =
+                    cluster.store.get_object(&key).expect("it is needed").bytes.to_vec();
+                bytes[(block.offset + block.length / 2) as usize] ^= 0xff;
+                cluster.store.replace_object(&key, Some(bytes.into()));
+            }
+        };
+        invert_block_bytes();
+        cluster.start_machines(1).await?;
+        for model in &models {
+            let name = model.borrow().name.clone();
+            match read_state(&cluster, &name).await {
+                Ok(state) => check_state(&model.borrow(), state)?,
+                Err(error) => {
+                    require(error.contains("layers/") && !error.contains("load shard"), || {
+                        format!("{name} has the error {error}")
+                    })?
+                }
+            }
+        }
+        invert_block_bytes();
+        check_databases(&cluster, &models).await?;
+    }
+    // The errors above were expected.
+    cluster.read_files_from_bucket().await.map(drop)
 }
 
 async fn create_databases(cluster: &Cluster) -> Result<Vec<RefCell<Model>>, Failure> {

@@ -9,7 +9,7 @@ use super::script::{measure_duration, require_duration, run_script};
 use crate::client::Target;
 use crate::cluster::ClusterConfig;
 use crate::environment::{Effect, Method, Phase};
-use crate::executor::{run_with_timeout, sleep};
+use crate::executor::{random, run_with_timeout, sleep};
 use crate::failure::{Failure, require};
 
 const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -53,6 +53,49 @@ pub async fn run_commits_during_outage() -> Result<(), Failure> {
             require(writes.is_some(), || format!("commits stopped after {written_bytes} bytes"))?;
         }
         Ok(())
+    })
+    .await
+}
+
+/// An outage leaves more records outside segments than their usual limit, and their upload is then slow. Commits must
+/// continue until the later records have reached that limit, and a kill must lose none.
+pub async fn run_commits_after_outage() -> Result<(), Failure> {
+    const ROUND_BYTES: usize = 4 * 20_000;
+    const BUDGET_BYTES: usize = 48 << 20;
+    let mut config = ClusterConfig::new(1, 4, 4).with_zones();
+    config.node.max_backlog_bytes = BUDGET_BYTES as _;
+    config.workload.payload_bytes = ROUND_BYTES / 4..ROUND_BYTES / 4 + 1;
+    let (effect, allows_reads) =
+        (random::choose_item(&[Effect::Fail, Effect::Hold]), random::generate_bool(0.5));
+    run_script(config, async |cluster| {
+        let write_until_timeout = async |max_bytes| {
+            let mut written_bytes = 0;
+            while written_bytes < max_bytes
+                && let Some(result) =
+                    run_with_timeout(MAX_WAIT, cluster.write_all_databases(Target::Any)).await
+            {
+                result?;
+                written_bytes += ROUND_BYTES;
+            }
+            Ok::<_, Failure>(written_bytes)
+        };
+        let outage = cluster.intercept_store(Phase::Request, effect, move |request| {
+            request.bucket.is_none() && !(allows_reads && request.method == Method::Get)
+        });
+        let held_segments = cluster.hold_real_uploads(0, "segments/");
+        // A record has about half of its payload's bytes.
+        let written_bytes = write_until_timeout(BUDGET_BYTES * 2 / 5).await?;
+        require(written_bytes >= BUDGET_BYTES * 2 / 5, || {
+            format!("commits stopped after {written_bytes} bytes of the outage")
+        })?;
+        drop(outage);
+        let written_bytes = write_until_timeout(BUDGET_BYTES / 2).await?;
+        require((BUDGET_BYTES / 4..BUDGET_BYTES * 2 / 5).contains(&written_bytes), || {
+            format!("{written_bytes} bytes followed the outage, expected a third of {BUDGET_BYTES}")
+        })?;
+        cluster.machines[0].kill();
+        held_segments.discard_messages();
+        cluster.start_machines(1).await
     })
     .await
 }

@@ -3,6 +3,7 @@
 mod abandoned_buckets;
 mod abandoned_work;
 mod balancing;
+mod busy_successor;
 mod capacity;
 mod catalog;
 mod compaction;
@@ -299,6 +300,8 @@ pub enum Scenario {
     ImbalanceDuringMainWriteOutage,
     /// Small commits fill the write budget while the main bucket is down.
     CommitsDuringMainOutage,
+    /// Commits continue while the records of such an outage are uploaded.
+    CommitsAfterMainOutage,
     /// A request kills each owner that executes it.
     CrashingRequest,
     /// A third of the nodes lose power at once.
@@ -383,6 +386,8 @@ pub enum Scenario {
     CatalogUnderFaults,
     /// A pack with catalog blocks is lost and restored.
     LostCatalogBlock,
+    /// All catalog blocks are damaged between a kill and the takeover.
+    TakeoverWithDamagedCatalog,
     /// One catalog block is corrupt while the databases of the others change.
     CorruptCatalogBlock,
     /// A drain's repair of a lost manifest outlasts its timeout, and the node writes another snapshot.
@@ -407,6 +412,10 @@ pub enum Scenario {
     TransfersOfKilledNode,
     /// A node dies while abandoned page fetches hang on its successor.
     TakeoverBesideAbandonedFetches,
+    /// The same with the scans of one large database.
+    TakeoverBesideAbandonedScans,
+    /// A node dies while the uploads of large commits hang on its sealer.
+    TakeoverBesideHangingUploads,
     /// A revoked token continues its transaction at a live owner.
     ReadAfterRevocation,
     /// The same at an owner that was replaced while its clock stood still. It fails, which is a known issue.
@@ -915,6 +924,7 @@ impl Scenario {
                 main_outage::run_imbalance_during_write_outage().await
             }
             Self::CommitsDuringMainOutage => main_outage::run_commits_during_outage().await,
+            Self::CommitsAfterMainOutage => main_outage::run_commits_after_outage().await,
             Self::JoinBesideCursors => cursors::run_join_beside_cursors().await,
             Self::CrashingRequest => retries::run_crashing_request().await,
             Self::MassFailure => retries::run_mass_failure().await,
@@ -966,6 +976,8 @@ impl Scenario {
             Self::UsageOfRepeatedRead => usage::run_usage_of_repeated_read().await,
             Self::ExportDuringMove => abandoned_work::run_export_during_move().await,
             Self::TransfersOfKilledNode => abandoned_work::run_transfers_of_killed_node().await,
+            Self::TakeoverBesideAbandonedScans => busy_successor::run_beside_scans().await,
+            Self::TakeoverBesideHangingUploads => busy_successor::run_beside_uploads().await,
             Self::TakeoverBesideAbandonedFetches => {
                 abandoned_work::run_takeover_beside_abandoned_fetches().await
             }
@@ -973,6 +985,7 @@ impl Scenario {
             Self::ReadAfterRevocationAndPause => revocation::run_read_after_revocation(true).await,
             Self::UsageThroughCatalog => usage::run_usage_through_catalog().await,
             Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
+            Self::TakeoverWithDamagedCatalog => catalog::run_takeover_with_damaged_blocks().await,
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,
             Self::AgedLoad => limited_links::run_aged_load().await,
             Self::DriftOnFullCache => limited_links::run_drifting_load_on_full_cache().await,

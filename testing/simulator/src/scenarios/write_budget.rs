@@ -250,7 +250,7 @@ pub async fn run_compressible_overwrites() -> Result<(), Failure> {
 }
 
 /// Returns the names of new databases with a table `t`, each with the index of its owner.
-async fn create_row_databases(
+pub(super) async fn create_row_databases(
     cluster: &Cluster,
     count: usize,
 ) -> Result<Vec<(DatabaseName, usize)>, Failure> {

@@ -117,11 +117,13 @@ fn takeover_discards_no_commit_of_an_export_without_one_log_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: unsegmented records have a sixth of the budget")]
 fn outage_of_the_main_bucket_stops_commits_only_at_the_write_budget() {
-    let failure_count =
-        crate::count_failures(Scenario::CommitsDuringMainOutage, 1, "commits stopped after");
-    assert_eq!(failure_count, 0, "known issue: unsegmented records have a sixth of the budget");
+    assert_seeds_pass(Scenario::CommitsDuringMainOutage, 1);
+}
+
+#[test]
+fn records_of_an_outage_of_the_main_bucket_stop_no_commit_after_it() {
+    assert_seeds_pass(Scenario::CommitsAfterMainOutage, 4);
 }
 
 #[test]

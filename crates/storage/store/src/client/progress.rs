@@ -155,6 +155,18 @@ impl Store {
         })
     }
 
+    /// Returns whether a write has been waiting for `SIZE_TIMEOUT`, in which none of any kind has succeeded. On a slow
+    /// link, a probe would have.
+    pub fn are_all_writes_stalled(&self) -> bool {
+        let kinds = self.shared.progress.0.lock();
+        let writes = || kinds.iter().filter(|kind| kind.0 == Method::Put).map(|kind| &kind.2);
+        let start_time = writes().flat_map(|kind| &kind.operations).map(|o| o.start_time).min();
+        start_time.is_some_and(|time| {
+            let progress_time = writes().map(|kind| kind.successes[0].0).fold(time, Duration::max);
+            self.runtime.get_elapsed_time(progress_time) >= SIZE_TIMEOUT
+        })
+    }
+
     /// Makes one attempt to write `size` bytes at the new `key`, and for `Method::Get` to read them. Returns whether
     /// that has succeeded, which counts as progress.
     pub async fn try_probe(
