@@ -10,7 +10,6 @@
 | A distant archive had 250 ms to connect, by the code | S3's eight addresses shared 2 s | A connection tries two of each family, at random | `connection_tries_two_addresses_of_each_family` |
 | A start waited 20 s for a silent TLS store, not 5 minutes | A timeout of the handshake counted as a misconfiguration | The classification of connection errors for `repair` has fixed it | `silent_tls_handshake_is_no_misconfiguration`, which was written after that |
 
-**Open.** Handshakes in progress have no limit, so one pause can keep a small TLS store overloaded. A limit also delays the log's new connections after a stall, and needs a measurement of the commit path.
-`slow_store_gets_a_bounded_number_of_handshakes` is expected to fail.
+[The storm of handshakes](handshakes-overloaded-a-small-store.md) has its own entry.
 
 **Cost.** None.

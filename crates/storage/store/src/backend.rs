@@ -65,6 +65,18 @@ pub enum StoreError {
     PartiallyDeleted { failed_keys: Vec<String>, cause: String },
 }
 
+impl StoreError {
+    /// Returns whether the cause suggests a wrong endpoint, bucket, region or credentials.
+    pub(crate) fn is_misconfiguration(&self) -> bool {
+        matches!(self, Self::Misconfigured(_) | Self::BucketMissing(_) | Self::Unreachable(_))
+    }
+
+    /// Returns whether the store is overloaded or silent.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Failed(_) | Self::Unanswered(_) | Self::Throttled(_))
+    }
+}
+
 /// Sends single requests, without retries. Keys are relative to the cluster's prefix.
 #[async_trait]
 pub trait StoreBackend: Send + Sync + 'static {

@@ -10,8 +10,8 @@ use crate::client::MAX_RETRY_DELAY;
 use crate::{PutCondition, PutOutcome, Store, StoreError};
 
 const RACING_WRITER_COUNT: u8 = 8;
-/// How long each step waits for a store that is overloaded or does not answer.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long each step of a start waits for a store that is overloaded or does not answer.
+pub const OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A store that is starting or restarting briefly refuses connections, as a wrong endpoint does.
 const MAX_MISCONFIGURED_COUNT: u32 = 8;
@@ -78,12 +78,7 @@ async fn wait_for_answer<T, F: Future<Output = Result<T, StoreError>>>(
                 "the endpoint did not answer within {ATTEMPT_TIMEOUT:?}"
             )),
         };
-        let is_misconfigured = matches!(
-            error,
-            StoreError::Misconfigured(_)
-                | StoreError::BucketMissing(_)
-                | StoreError::Unreachable(_)
-        );
+        let is_misconfigured = error.is_misconfiguration();
         misconfigured_count = if is_misconfigured { misconfigured_count + 1 } else { 0 };
         if misconfigured_count == MAX_MISCONFIGURED_COUNT
             || runtime.get_elapsed_time(start_time) >= OUTAGE_TIMEOUT

@@ -1,13 +1,16 @@
 //! Endpoints that are right by the specifications, and unlike the test store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::http::{StatusCode, Uri};
 use flotilla_store::{S3Credentials, S3Settings, StoreBackend, StoreError, create_s3_backends};
 use futures::stream;
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 
 fn create_backend(store_url: &str, endpoint: String) -> Arc<dyn StoreBackend> {
     let credentials = S3Credentials::Static {
@@ -63,7 +66,6 @@ async fn silent_tls_handshake_is_no_misconfiguration() {
 
 /// Each handshake costs a small store as much as ten requests, so a burst of them keeps it overloaded.
 #[tokio::test]
-#[should_panic(expected = "known issue: handshakes in progress have no limit")]
 async fn slow_store_gets_a_bounded_number_of_handshakes() {
     const REQUEST_COUNT: usize = 120;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -81,5 +83,11 @@ async fn slow_store_gets_a_bounded_number_of_handshakes() {
         () = accept_connections => {}
         _ = futures::future::select_all(requests) => {}
     }
-    assert!(sockets.len() < REQUEST_COUNT / 2, "known issue: handshakes in progress have no limit");
+    // A connection that waits for its turn sends nothing, and costs the store no work.
+    let mut handshake_count = 0;
+    for (socket, _) in &mut sockets {
+        let read = timeout(Duration::from_millis(5), socket.read_u8());
+        handshake_count += usize::from(matches!(read.await, Ok(Ok(_))));
+    }
+    assert!((1..REQUEST_COUNT / 10).contains(&handshake_count), "{handshake_count} handshakes");
 }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -13,23 +14,26 @@ use http::{Request, Response, Uri};
 use http_body_util::BodyExt;
 use http_body_util::combinators::UnsyncBoxBody;
 use hyper::client::conn::http1;
-use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_rustls::MaybeHttpsStream;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::TokioIo;
+use rustls::ClientConfig;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt};
 
 use super::dns::CachingResolver;
+use super::handshakes::HandshakeLimit;
 use crate::ConnectionCheck;
 
-/// It includes TLS and the `ConnectionCheck`.
+/// For each of TCP, the wait for other handshakes, TLS and the `ConnectionCheck`.
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A paced upload may take minutes, but its peer acknowledges what it has received.
 const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,8 +45,15 @@ type Driver = http1::Connection<MaybeHttpsStream<TokioIo<TcpStream>>, RequestBod
 pub(super) struct Connector {
     /// With an explicit port, which a proxy needs.
     origin: Uri,
-    streams: HttpsConnector<TcpConnector>,
+    tcp: TcpConnector,
+    tls: Option<TlsClient>,
     check: Option<ConnectionCheck>,
+}
+
+struct TlsClient {
+    connector: TlsConnector,
+    server_name: ServerName<'static>,
+    limit: HandshakeLimit,
 }
 
 impl Connector {
@@ -72,36 +83,59 @@ impl Connector {
                 TcpConnector::new(tunnel.map_err(BoxError::from))
             }
         };
-        let tls_config = create_tls_config(endpoint.scheme() == "https", ca_bundle)?;
-        Ok(Self { origin, streams: (tcp, tls_config).into(), check })
+        let tls = match endpoint.scheme() {
+            "https" => Some(TlsClient {
+                connector: Arc::new(create_tls_config(ca_bundle)?).into(),
+                server_name: host.trim_matches(['[', ']']).to_owned().try_into()?,
+                limit: HandshakeLimit::default(),
+            }),
+            // A container may lack the system's certificates.
+            _ => None,
+        };
+        Ok(Self { origin, tcp, tls, check })
     }
 
-    pub async fn open_connection(&self) -> Result<Connection, BoxError> {
-        let opening = async {
-            // Both connectors are always ready.
-            let stream = self.streams.clone().call(self.origin.clone()).await?;
-            if let Some(check) = &self.check {
-                check().await?;
+    /// After `cancellation`, it fails instead of waiting for other handshakes.
+    pub async fn open_connection(
+        &self,
+        cancellation: impl Future<Output = ()>,
+    ) -> Result<Connection, BoxError> {
+        // The connector is always ready. An attempt that the network has lost delays no other.
+        let stream = run_step(self.tcp.clone().call(self.origin.clone())).await?;
+        let stream = match &self.tls {
+            None => MaybeHttpsStream::Http(stream),
+            Some(TlsClient { connector, server_name, limit }) => {
+                let handshake = async {
+                    run_step(connector.connect(server_name.clone(), TokioIo::new(stream))).await
+                };
+                let cancellation = timeout(CONNECT_TIMEOUT, cancellation).map(drop);
+                let stream = limit.run_handshake(handshake, cancellation).await;
+                stream.ok_or_else(describe_timeout)??.into()
             }
-            let (sender, driver) = http1::handshake(stream).await?;
-            Ok(Connection { sender, driver: Some(Box::new(driver)) })
         };
-        let result = tokio::time::timeout(CONNECT_TIMEOUT, opening).await;
-        result.unwrap_or_else(|_| {
-            let cause = format!("no connection within {CONNECT_TIMEOUT:?}");
-            Err(std::io::Error::new(std::io::ErrorKind::TimedOut, cause).into())
-        })
+        if let Some(check) = &self.check {
+            run_step(check()).await?;
+        }
+        let (sender, driver) = http1::handshake(stream).await?;
+        Ok(Connection { sender, driver: Some(Box::new(driver)) })
     }
 }
 
-/// Without `uses_tls`, it does not load the system's certificates, which a container may lack.
-fn create_tls_config(uses_tls: bool, ca_bundle: Option<&[u8]>) -> Result<ClientConfig, BoxError> {
+/// Each step has a timeout of its own, since the end of a late handshake would waste the store's work.
+async fn run_step<T>(
+    step: impl Future<Output = Result<T, impl Into<BoxError>>>,
+) -> Result<T, BoxError> {
+    timeout(CONNECT_TIMEOUT, step).await.map_err(|_| describe_timeout())?.map_err(Into::into)
+}
+
+fn describe_timeout() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("no connection within {CONNECT_TIMEOUT:?}"))
+}
+
+fn create_tls_config(ca_bundle: Option<&[u8]>) -> Result<ClientConfig, BoxError> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder = ClientConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()?;
-    if !uses_tls {
-        return Ok(builder.with_root_certificates(RootCertStore::empty()).with_no_client_auth());
-    }
     let roots: Vec<_> =
         CertificateDer::pem_slice_iter(ca_bundle.unwrap_or_default()).collect::<Result<_, _>>()?;
     let verifier: Arc<dyn ServerCertVerifier> =

@@ -73,6 +73,10 @@ pub(super) fn describe_transport_error(context: &str, error: &(dyn Error + 'stat
 
 pub(super) fn describe_connection_error(error: &(dyn Error + 'static)) -> StoreError {
     let message = describe_transport_error("cannot connect", error);
+    // The failure of a `ConnectionCheck` on an overloaded store is no misconfiguration.
+    if error.downcast_ref::<StoreError>().is_some_and(StoreError::is_transient) {
+        return StoreError::Failed(message);
+    }
     // `source` skips an `io::Error` that another one wraps, as the TLS connector does.
     let io_errors = std::iter::successors(
         list_causes(error).find_map(<dyn Error>::downcast_ref::<io::Error>),

@@ -6,6 +6,7 @@ mod dns;
 mod documents;
 mod e_tag;
 mod errors;
+mod handshakes;
 mod pool;
 mod renewal;
 mod settings;

@@ -93,9 +93,10 @@ impl ConnectionPool {
 
     /// The connection joins the pool if the receiver is dropped.
     fn start_connection(self: &Arc<Self>) -> oneshot::Receiver<Result<Connection, BoxError>> {
-        let (pool, (sender, receiver)) = (self.clone(), oneshot::channel());
+        let (pool, (mut sender, receiver)) = (self.clone(), oneshot::channel());
         tokio::spawn(async move {
-            if let Err(Ok(connection)) = sender.send(pool.connector.open_connection().await) {
+            let result = pool.connector.open_connection(sender.closed()).await;
+            if let Err(Ok(connection)) = sender.send(result) {
                 pool.release_connection(connection);
             }
         });

@@ -1,0 +1,18 @@
+# Handshakes kept a small TLS store overloaded
+
+**Found by** an independent model tester of the stores. After one pause of 3 s, MinIO on one core with an RSA-4096 certificate stayed at 100%, and no commit succeeded.
+On a mock with handshakes of 3 ms, three idle nodes sent 134 handshakes a second and no request.
+
+**Cause.** Each request or hedge without a connection opened one. The handshakes waited in the store's queue for longer than their timeout of 2 s, so the store did their work for nothing, and their successors refilled the queue.
+
+**Fix.** Each pool limits its TLS handshakes. The limit starts at two, doubles in each round trip in which it is reached, and falls by one for each handshake that takes 500 ms.
+A handshake gets its full timeout from its turn on, and one whose request has gone is not started.
+
+| Option | Why not |
+|---|---|
+| A fixed limit | Four would give a cold successor its 480 connections in 120 round trips instead of 8. Sixteen in each of a node's 14 pools are already too many for a small store |
+| A limit on whole attempts, from the TCP handshake on | Attempts that a cut has swallowed would hold it until their retransmission, 1 s later. One node would then return from a shared outage later than the others, and be replaced |
+
+**Tests.** `slow_store_gets_a_bounded_number_of_handshakes` was an expected failure. It now counts the connections that send a handshake, since an accepted one that is silent costs the store no work. Also `limit_grows_on_a_fast_store_and_falls_on_a_slow_one`.
+
+**Cost.** Over TLS, a first burst of `n` connections takes about `log2(n)` handshakes in a row. Plain HTTP has no limit.
