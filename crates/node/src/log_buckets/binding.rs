@@ -1,6 +1,7 @@
 //! Finds out whether log buckets belong to this main bucket, before a process writes to them.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,16 +9,18 @@ use flotilla_format::keys::{LOG_PREFIX, format_fence_key, format_node_key, parse
 use flotilla_format::{IncarnationId, LogBucketEntry, NodeRecord, NodeStatus};
 use flotilla_log::{list_incarnations, list_unsealed_logs};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{LogBucket, LogBucketSettings, LogBuckets, Store};
+use flotilla_store::{LogBucket, LogBucketSettings, LogBuckets, OUTAGE_TIMEOUT, Store};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::{QUORUM_TIMEOUT, RETRY_DELAY};
+use super::RETRY_DELAY;
 use crate::StartError;
 use crate::generation::Generations;
 
 /// Running nodes advance the generation at least twice in this time.
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
+/// A store that restarts refuses connections for a while, as a wrong endpoint does.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) enum Binding {
     Own,
@@ -65,21 +68,41 @@ impl BucketQuorum {
         {
             errors.extend(result.err());
             if self.buckets.len() - errors.len() < self.quorum_size {
-                let errors = errors.join("; ");
-                return Err(StartError(format!("no quorum of the log stores works: {errors}")));
+                return Err(describe_missing_quorum(&errors));
             }
         }
         Ok(())
     }
 
+    pub async fn wait_for_quorum(&self) -> Result<(), StartError> {
+        self.run_step(self.wait_for_identities(OUTAGE_TIMEOUT)).await?
+    }
+
+    /// Waits for stores that are overloaded or silent, but not for those that refuse this process.
     async fn run_step<T>(&self, step: impl Future<Output = T>) -> Result<T, StartError> {
-        let output = self.store.get_runtime().run_with_timeout(QUORUM_TIMEOUT, step).await;
-        output.ok_or_else(|| {
-            StartError(format!(
-                "the store and a quorum of the log stores have not served reads and writes of the object `generation` \
-                 within {QUORUM_TIMEOUT:?}: check the permissions"
-            ))
-        })
+        let (runtime, mut step) = (self.store.get_runtime(), pin!(step));
+        let start_time = runtime.get_monotonic_time();
+        loop {
+            if let Some(output) = runtime.run_with_timeout(REFUSAL_TIMEOUT, &mut step).await {
+                return Ok(output);
+            }
+            if let Some(error) = self.store.find_misconfiguration() {
+                return Err(StartError(format!("{}: {error}", self.main_name)));
+            }
+            let errors = Vec::from_iter(self.buckets.iter().filter_map(|bucket| {
+                let error = bucket.create_store(&self.store).find_misconfiguration()?;
+                Some(format!("{}: {error}", bucket.url.get_name()))
+            }));
+            if self.buckets.len() - errors.len() < self.quorum_size {
+                return Err(describe_missing_quorum(&errors));
+            }
+            if runtime.get_elapsed_time(start_time) > OUTAGE_TIMEOUT {
+                return Err(StartError(format!(
+                    "the store and a quorum of the log stores have not answered within {OUTAGE_TIMEOUT:?}"
+                )));
+            }
+            tracing::warn!(?errors, "waiting for the store and a quorum of the log stores");
+        }
     }
 
     pub async fn read_generations(&self) -> Result<Generations, StartError> {
@@ -222,6 +245,10 @@ pub async fn check_log_bucket_binding(store: &Store) -> Result<(), StartError> {
         Binding::Foreign(evidence) => Err(describe_foreign_buckets(&evidence)),
         Binding::Own | Binding::Missing => Ok(()),
     }
+}
+
+fn describe_missing_quorum(errors: &[String]) -> StartError {
+    StartError(format!("no quorum of the log stores works: {}", errors.join("; ")))
 }
 
 pub(super) fn describe_foreign_buckets(evidence: &str) -> StartError {

@@ -29,8 +29,6 @@ use crate::StartError;
 use crate::bootstrap::{HEARTBEAT_OBSERVATION_TIME, find_running_node};
 use crate::generation::StoredGeneration;
 
-/// How long a start waits for a quorum of the log buckets.
-const QUORUM_TIMEOUT: Duration = Duration::from_secs(30);
 /// A bucket that is silent for this time may be replaced while nodes run.
 const DEAD_BUCKET_TIMEOUT: Duration = Duration::from_secs(3);
 const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -77,7 +75,7 @@ pub async fn open_log_buckets(
 
 /// Returns once a quorum has a generation of this main bucket.
 async fn bind_buckets(quorum: &BucketQuorum) -> Result<(), StartError> {
-    quorum.wait_for_identities(QUORUM_TIMEOUT).await?;
+    quorum.wait_for_quorum().await?;
     loop {
         let generations = quorum.read_generations().await?;
         if let Some(evidence) = quorum.find_other_owner(&generations) {
@@ -257,8 +255,11 @@ async fn check_old_buckets(
     let quorum = BucketQuorum::connect(store, settings, &entries)?;
     // A single bucket has no blobs, so it has nothing once its logs are sealed.
     let is_needed = entries.len() > 1 || !kept.is_empty() || !unsealed_logs.is_empty();
-    let timeout = if is_needed { QUORUM_TIMEOUT } else { DEAD_BUCKET_TIMEOUT };
-    match quorum.wait_for_identities(timeout).await {
+    let result = match is_needed {
+        true => quorum.wait_for_quorum().await,
+        false => quorum.wait_for_identities(DEAD_BUCKET_TIMEOUT).await,
+    };
+    match result {
         Ok(()) => {}
         Err(_) if !is_needed => return Ok(false),
         Err(error) if kept.len() == entries.len() => return Err(error),

@@ -33,6 +33,17 @@ impl Member {
         self.get_state() == LogBucketState::Lost
     }
 
+    /// Returns whether background work should ask this bucket now. Its requests would fail until their timeout.
+    pub async fn is_available(&self, main_store: &Store) -> bool {
+        let current_ids = main_store.get_log_buckets().map(|known| known.get_current_ids());
+        match &self.bucket {
+            Some(bucket) if current_ids.is_none_or(|ids| !ids.contains(&bucket.get_id())) => {
+                bucket.is_answering(main_store).await
+            }
+            _ => self.get_state() == LogBucketState::Up,
+        }
+    }
+
     /// `main_store` knows the zone of this process.
     pub fn is_in_zone_of(&self, main_store: &Store) -> bool {
         let own_zone = main_store.get_log_buckets().and_then(|known| known.get_zone());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use flotilla_format::keys::{format_blob_prefix, format_node_key, format_segment_prefix};
 use flotilla_format::{IncarnationId, LogEntry, NodeRecord, NodeStatus, Slot};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{LogBucketState, ObjectError, Store};
+use flotilla_store::{ObjectError, Store};
 use futures::future::join_all;
 
 use crate::heartbeat::read_durable_lsn;
@@ -99,11 +99,9 @@ pub(crate) async fn delete_bucket_contents(
     let delete_in_bucket = async |member: Member| {
         let deletion = delete_bucket_objects(&member, incarnation, includes_segments);
         let Some(id) = member.get_id() else { return deletion.await };
-        let is_deleted = match member.get_state() {
-            LogBucketState::Up => {
-                store.get_runtime().run_with_timeout(DELETION_LISTING_TIMEOUT, deletion).await
-            }
-            _ => None,
+        let is_deleted = match member.is_available(store).await {
+            true => store.get_runtime().run_with_timeout(DELETION_LISTING_TIMEOUT, deletion).await,
+            false => None,
         };
         // A retired bucket may never answer again.
         is_deleted.unwrap_or(!current_ids.contains(&id))

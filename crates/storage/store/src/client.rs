@@ -52,6 +52,8 @@ pub(crate) struct SharedState {
     limits: RequestLimits,
     throttle: Mutex<Throttle>,
     last_success_time: Mutex<Duration>,
+    /// The last error that suggests one, and its time.
+    misconfiguration: Mutex<Option<(StoreError, Duration)>>,
     outage_end_signal: Notify,
     progress: ProgressTable,
     /// Of small requests, by `Method`, for `Pool::Background` and `Pool::Log`.
@@ -80,6 +82,7 @@ impl Store {
             limits: RequestLimits::default(),
             throttle: Mutex::default(),
             last_success_time: runtime.get_monotonic_time().into(),
+            misconfiguration: Mutex::default(),
             outage_end_signal: Notify::new(),
             progress: ProgressTable::default(),
             latencies: Default::default(),
@@ -114,6 +117,12 @@ impl Store {
     /// Returns when the bucket last answered a request of any class.
     pub fn get_last_success_time(&self) -> Duration {
         *self.shared.last_success_time.lock()
+    }
+
+    /// Returns the error of a request that the bucket has just refused. Operations repeat those, and so hide them.
+    pub fn find_misconfiguration(&self) -> Option<StoreError> {
+        let (error, time) = self.shared.misconfiguration.lock().clone()?;
+        (self.runtime.get_elapsed_time(time) < 4 * STALL_TIMEOUT).then_some(error)
     }
 
     /// See `StoreBackend::get_server_time`. It is that of `Pool::Background`.
@@ -263,6 +272,9 @@ impl Store {
         let now = self.runtime.get_monotonic_time();
         let is_refused = matches!(result, Err(StoreError::Throttled(_)));
         self.shared.throttle.lock().record_response(is_refused, now);
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_misconfiguration()) {
+            *self.shared.misconfiguration.lock() = Some((error.clone(), now));
+        }
         // Heartbeats succeed more often than this.
         if is_answer(&result)
             && now

@@ -27,7 +27,7 @@ pub use log_buckets::{
     LogBuckets, ReadState, StoreConnector, read_registry,
 };
 pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
-pub use probe::check_store;
+pub use probe::{OUTAGE_TIMEOUT, check_store};
 pub use s3::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};
 pub use store_url::{StoreUrl, StoreUrlError, is_identifier};
 pub use traffic::TrafficClass;

@@ -43,12 +43,12 @@ pub async fn copy_blobs_to_main_bucket(
     // The listings of a quorum have each durable blob.
     let (min_listing_count, mut is_complete) =
         (buckets.quorum_size.min(buckets.list_voters().count()), false);
-    // No monitor shows that a retired bucket is down, so those are asked last, and only if necessary.
+    // A retired bucket is probably gone, so those are asked last, and only if necessary.
     let (current_ids, mut members) =
         (BucketSet::from_current(store).ids, Vec::from_iter(&buckets.members));
     members.sort_by_key(|member| member.get_id().is_some_and(|id| !current_ids.contains(&id)));
     for member in members {
-        if is_complete || member.get_state() != LogBucketState::Up {
+        if is_complete || !member.is_available(store).await {
             continue;
         }
         let listing = runtime.run_with_timeout(REQUEST_TIMEOUT, member.store.list(&prefix));

@@ -21,6 +21,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A bucket is down if it has answered no read, or has stored none of the uploads, for this time.
 const DOWN_TIMEOUT: Duration = Duration::from_millis(2500);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Each check of a retired bucket that is gone counts as an error of the store.
+const RETIRED_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// At the standard load, a bucket needs that many if it is 100 ms slower than the others.
 const MAX_LATE_REQUEST_COUNT: usize = 64;
 
@@ -45,6 +47,8 @@ pub struct LogBucket {
     /// The start of the first upload after the last one that the bucket has stored.
     unanswered_upload_time: Mutex<Option<Duration>>,
     last_upload_time: Mutex<Option<Duration>>,
+    /// When `is_answering` last found that the bucket is not.
+    failed_check_time: tokio::sync::Mutex<Option<Duration>>,
 }
 
 impl LogBucket {
@@ -70,6 +74,7 @@ impl LogBucket {
             is_down: AtomicBool::new(false),
             unanswered_upload_time: Mutex::default(),
             last_upload_time: Mutex::default(),
+            failed_check_time: Default::default(),
         })
     }
 
@@ -133,6 +138,19 @@ impl LogBucket {
     pub async fn has_identity(&self, template: &Store) -> bool {
         let object = self.create_store(template).get(IDENTITY_KEY, None).await;
         self.identity.check_response(object.ok_or(StoreError::NotFound)).is_ok()
+    }
+
+    /// Replaces `get_state` for a retired bucket, which has no monitor. Call it on the pool of the class of `template`.
+    pub async fn is_answering(&self, template: &Store) -> bool {
+        let (runtime, mut failure_time) =
+            (template.get_runtime(), self.failed_check_time.lock().await);
+        if failure_time.is_none_or(|time| runtime.get_elapsed_time(time) >= RETIRED_CHECK_INTERVAL)
+        {
+            let result = runtime.run_with_timeout(DOWN_TIMEOUT, self.check_identity(template));
+            let has_failed = !matches!(result.await, Some(Ok(())));
+            *failure_time = has_failed.then(|| runtime.get_monotonic_time());
+        }
+        failure_time.is_none()
     }
 
     pub fn record_upload_start(&self, now: Duration) {
