@@ -44,6 +44,8 @@ pub struct ServerConfig {
 pub struct ServerState {
     pub config: Arc<ServerConfig>,
     pub node: Arc<Node>,
+    /// `node` was fenced before this server started, which serves only the monitoring routes.
+    pub is_between_incarnations: bool,
     /// Cancelling it closes all connections at once.
     pub runtime: Runtime,
     pub budget: Arc<MemoryBudget>,

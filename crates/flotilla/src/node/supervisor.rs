@@ -1,5 +1,6 @@
 //! Runs one incarnation after another, until the node is drained.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use tokio::time::{sleep, timeout};
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The time in which a fenced incarnation's errors are sent to their clients.
 const FENCED_RESPONSE_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long new connections wait for the successor of a fenced incarnation, before their requests are refused.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
 const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Supervisor {
@@ -35,6 +38,7 @@ impl Supervisor {
         let client_listener = Arc::new(client_listener);
         let runtime = &self.services.runtime;
         let drain_request = &self.server_config.drain_request;
+        let mut fenced_node = None;
         loop {
             let start = async {
                 let duplicate = || fcntl_dupfd_cloexec(&self.peer_listener, 0);
@@ -46,6 +50,7 @@ impl Supervisor {
                 let node = Node::start(self.services.clone(), self.node_config.clone()).await;
                 anyhow::Ok((node, peer_listener.into_std()?))
             };
+            let start = self.refuse_requests_during(start, fenced_node.take(), &client_listener);
             let Some(start) = drain_request.run_until_cancelled(start).await else { return Ok(()) };
             let (node, peer_listener) = start?;
             let incarnation = node.get_status().incarnation;
@@ -69,7 +74,28 @@ impl Supervisor {
                 peer_runtime.cancel();
             };
             tokio::join!(biased; discard, stop);
+            fenced_node = Some(node);
         }
+    }
+
+    /// Runs `start`. If that is slow, as when the store hangs, it answers clients and health checks meanwhile.
+    async fn refuse_requests_during<T>(
+        &self,
+        start: impl Future<Output = T>,
+        fenced_node: Option<Arc<Node>>,
+        listener: &Arc<TcpListener>,
+    ) -> T {
+        let mut start = pin!(start);
+        let Some(node) = fenced_node else { return start.await };
+        if let Ok(output) = timeout(RESTART_TIMEOUT, &mut start).await {
+            return output;
+        }
+        let config = self.server_config.clone();
+        let mut server = Server::start(&self.services.runtime, config, node, listener.clone());
+        let output = start.await;
+        server.stop_accepting().await;
+        tokio::spawn(server.stop(DRAIN_IDLE_TIMEOUT, FENCED_RESPONSE_TIMEOUT));
+        output
     }
 
     async fn drain_node(&self, node: &Arc<Node>, server: Server) -> Result<()> {

@@ -14,7 +14,6 @@ async fn start_zones() -> Fixture {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the start waits for 30 s")]
 async fn starting_node_outlasts_40_s_of_silent_log_stores() {
     let fixture = start_zones().await;
     let node = fixture.cluster.get_node(0);
@@ -22,11 +21,27 @@ async fn starting_node_outlasts_40_s_of_silent_log_stores() {
     (1..ZONE_COUNT).for_each(|zone| fixture.cluster.get_log_store(zone).process.pause());
     node.start(CacheState::Kept).await.unwrap();
     sleep(Duration::from_secs(40)).await;
-    assert!(node.check_process().is_ok(), "known issue: the start waits for 30 s");
+    node.check_process().unwrap();
+    (1..ZONE_COUNT).for_each(|zone| fixture.cluster.get_log_store(zone).process.resume());
+    node.wait_until_healthy().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: nodes keep asking a replaced log store")]
+async fn starting_node_exits_if_its_log_stores_refuse_connections() {
+    let fixture = start_zones().await;
+    let node = fixture.cluster.get_node(0);
+    node.terminate().await.unwrap();
+    (1..ZONE_COUNT).for_each(|zone| fixture.cluster.get_log_store(zone).process.kill());
+    node.start(CacheState::Kept).await.unwrap();
+    let wait_for_exit = async {
+        while node.check_process().is_ok() {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), wait_for_exit).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn store_errors_end_after_a_lost_log_store_is_replaced() {
     let fixture = start_zones().await;
     let (cluster, node) = (&fixture.cluster, fixture.cluster.get_node(0));
@@ -41,11 +56,10 @@ async fn store_errors_end_after_a_lost_log_store_is_replaced() {
     let initial_count = count_errors().await;
     sleep(Duration::from_secs(20)).await;
     let error_count = count_errors().await - initial_count;
-    assert!(error_count < 5.0, "known issue: nodes keep asking a replaced log store");
+    assert!(error_count < 5.0, "{error_count} errors in 20 s");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a fenced node answers nothing")]
 async fn fenced_node_whose_store_hangs_fails_its_health_check() {
     let fixture = Fixture::start(configure_cluster(3)).await.unwrap();
     let (victim, survivors) = fixture.select_victim().await.unwrap();
@@ -56,7 +70,11 @@ async fn fenced_node_whose_store_hangs_fails_its_health_check() {
         sleep(Duration::from_secs(1)).await;
         let request = victim.client.send_request("GET", "/health?strict", &[], "");
         let response = timeout(Duration::from_secs(20), request).await;
-        let response = response.expect("known issue: a fenced node answers nothing");
+        let response = response.expect("the fenced node answers nothing");
         assert_eq!(response.unwrap().status, 503);
     }
+    let error = victim.client.execute_sql("app", &["SELECT 1"]).await.unwrap_err();
+    assert!(format!("{error:#}").contains("has had no effect"), "{error:#}");
+    fixture.cluster.get_store().clear_faults().await.unwrap();
+    victim.wait_until_healthy().await.unwrap();
 }

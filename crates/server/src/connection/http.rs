@@ -35,11 +35,11 @@ pub async fn serve_connection(
     let stream = InspectReader::new(stream, record_input);
     let service = HttpService {
         handle_request: |request| route_request(state, router, request),
-        is_fenced: &|| state.node.is_stopped(),
+        is_fenced: &|| state.node.is_stopped() && !state.is_between_incarnations,
         stop_accepting: &state.stop_accepting,
         close_idle: &state.close_idle,
         overhead_pool: &state.overhead_pool,
-        state: Some(state),
+        state: (!state.is_between_incarnations).then_some(state),
     };
     let Some(acceptor) = &state.config.tls_acceptor else {
         return service.serve_stream(stream, 0).await;

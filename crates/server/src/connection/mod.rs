@@ -27,7 +27,7 @@ pub use tls::load_tls_acceptor;
 use crate::budget::MemoryBudget;
 use crate::exporter::RequestMetrics;
 use crate::refusals::RefusalQueue;
-use crate::routes::build_routes;
+use crate::routes::{build_fenced_routes, build_routes};
 use crate::state::{ServerConfig, ServerState};
 
 /// The kernel lowers it to `net.core.somaxconn`.
@@ -54,7 +54,8 @@ pub struct Server {
 }
 
 impl Server {
-    /// The port closes when the server and the caller have both dropped `listener`.
+    /// The port closes when the server and the caller have both dropped `listener`. For a `node` that has stopped,
+    /// it refuses all requests but those for monitoring.
     pub fn start(
         runtime: &Runtime,
         config: Arc<ServerConfig>,
@@ -63,6 +64,7 @@ impl Server {
     ) -> Self {
         let state = Arc::new(ServerState {
             config,
+            is_between_incarnations: node.is_stopped(),
             node,
             runtime: runtime.create_child(),
             budget: Arc::default(),
@@ -104,7 +106,8 @@ impl Server {
 }
 
 async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>) {
-    let router = build_routes().with_state(state.clone());
+    let routes = if state.is_between_incarnations { build_fenced_routes() } else { build_routes() };
+    let router = routes.with_state(state.clone());
     for accepted_count in 1_u64.. {
         // Connections in the backlog come first, since closing the listener would reset them.
         let stream = tokio::select! {

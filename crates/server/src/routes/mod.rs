@@ -39,6 +39,15 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .method_not_allowed_fallback(refuse_method)
 }
 
+/// Returns the routes of a process whose next incarnation waits for the store.
+pub fn build_fenced_routes() -> Router<Arc<ServerState>> {
+    let refuse = async || {
+        let message = "the node was fenced, and waits for the store; the request has had no effect";
+        (cors::RESPONSE_HEADERS, ApiError::new(ErrorCode::Unavailable, message))
+    };
+    monitoring::build_routes().fallback(refuse)
+}
+
 /// Returns whether a POST to `uri` is a pipeline or a cursor.
 pub fn is_stream_uri(uri: &Uri) -> bool {
     let has_endpoint = |uri: &Uri| find_stream_endpoint(uri.path()).is_some();
@@ -57,6 +66,7 @@ pub async fn route_request(
         request.extensions_mut().insert(session);
     }
     if request.method() == Method::POST
+        && !state.is_between_incarnations
         && let Some(endpoint) = find_stream_endpoint(request.uri().path())
     {
         return hrana::handle_stream_request(state, endpoint, request).await;

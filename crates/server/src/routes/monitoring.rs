@@ -33,7 +33,9 @@ async fn check_health(
     RawQuery(query): RawQuery,
 ) -> Result<&'static str, ApiError> {
     // `flotilla_db` waits for a node that is "draining", which an isolated one cannot finish.
-    let message = if state.node.is_isolated() {
+    let message = if state.is_between_incarnations {
+        "the node was fenced, and waits for the store"
+    } else if state.node.is_isolated() {
         "the node reaches neither the store nor its peers"
     } else if !is_ready(&state) {
         "the node is joining or draining"
@@ -52,7 +54,7 @@ async fn render_metrics(
     if state.config.has_private_metrics {
         admin?;
     }
-    gauge!("flotilla_ready").set(u8::from(is_ready(&state)));
+    gauge!("flotilla_ready").set(u8::from(is_ready(&state) && !state.node.is_isolated()));
     gauge!("flotilla_client_connections").set(state.connection_tasks.len() as f64);
     gauge!("flotilla_client_buffer_bytes").set(state.budget.get_used_bytes() as f64);
     gauge!("flotilla_websocket_state_bytes").set(state.socket_state_budget.get_used_bytes() as f64);
