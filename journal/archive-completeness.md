@@ -43,9 +43,9 @@ It is now the spare half of the archive's buffer, and `main-bucket-loss-after-la
 Records that a snapshot has passed are not replayed. A snapshot starts a chunk at once, so those are unarchived only if the archive was stalled. Reading them before the shard serves would let the archive delay a takeover,
 so `main-bucket-loss-after-large-takeover` still fails.
 
-## A fork and its source: still open
+## A fork and its source
 
-A recovery of the latest state can have a `DELETE` in a database, and lack the fork of it that was acknowledged before. Both are after the complete time, and `--timestamp` with that time is consistent. Shards are archived independently, so a fix must give something up.
+A recovery of the latest state could have a `DELETE` in a database, and lack the fork of it that was acknowledged before. Both are after the complete time, and `--timestamp` with that time is consistent. Shards are archived independently, so a fix must give something up.
 
 | Option | Verdict |
 |---|---|
@@ -53,8 +53,22 @@ A recovery of the latest state can have a `DELETE` in a database, and lack the f
 | The same only if a creation lacks its packs | An import in progress looks the same, and is more common. It misses a fork whose chunk is missing |
 | Acknowledge a fork once it is archived | It needs a timeout for outages, after which the problem is back |
 | Rebuild the fork's layers from its source, and check them by their hashes | It loses nothing, but the creation must name its source, and it misses a fork whose chunk is missing too |
-| Log the fork in its source's shard too, and end the source there while the fork's shard is behind | The only complete one. Bases must keep that mark, so it changes the manifest. The next to try |
-| **Archive a creation at once, and name a database whose creation lacks its packs** | Built. A small fork now follows within a few requests instead of 4 s. It narrows the problem, and `recovery_without_a_fork_has_the_rows_of_its_parent` still fails |
+| Archive a creation at once, and name a database whose creation lacks its packs | Built first. A small fork follows within a few requests instead of 4 s, which only narrows the problem |
+| Hold back the source's chunks until the fork is archived | A lost pack would stop a whole shard |
+| **Log a mark in the source's shard, and end the source there unless the reports have the fork** | Chosen |
+
+The mark follows the fork's durable record, and precedes its acknowledgment. A restore from another database logs one too. So whatever a recovery omits began after a change that it lacks, and is after the complete time.
+
+| Choice | Reason |
+|---|---|
+| The mark has the sequence number of the copy | Ending every source at a mark after the complete time needs none. But one stalled node holds that time back, and would then cost unrelated sources all later commits |
+| The reports decide, and not the target's replay | Shards are recovered independently, also across attempts. A fork that is archived but not yet reported ends its source needlessly, for at most 2 s |
+| A target's own earlier marks count | A restore into a database that ends before that restore is missing too |
+| Marks are only in chunks, and a base waits for the chunks up to its checkpoint | The first plan was a list in the manifest, which needs a bound and an expiry. A snapshot already starts a chunk, so a base rarely waits |
+| Only marks after the complete time count | After the loss of the main bucket, commits go on without the fork's packs. Ending the source would break the promise of 10 s, so the recovery exits with 4, names the fork, and prints a time that has its rows |
+
+A mark inside a gap is lost with it. That takes the loss of the main bucket while the archive catches up after an outage of over 160 s.
+A recovery of the latest state now reads the chunks since the last base before the complete time twice. A fork takes one more commit if the cluster has an archive, and otherwise one more read confirmation.
 
 ## Compatibility
 

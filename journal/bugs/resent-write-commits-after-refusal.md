@@ -10,5 +10,12 @@
 
 A set of refused keys in the owner's memory would cost no record, but a move would lose it. `OUTCOME_UNKNOWN` for every refusal would hide the rate limit from these clients.
 
-**Open.** An independent model tester found that a resent write gets `DATABASE_NOT_FOUND` although its first attempt has committed, which an undelete then shows. A deleted database has no receipts.
-`OUTCOME_UNKNOWN` for that code would hide every misspelled name, so the redirect must first check that the database exists. Not tried. The expected failure is `resent_write_to_a_deleted_database_does_not_deny_its_commit`.
+## A deleted database
+
+An independent model tester found that a resent write got `DATABASE_NOT_FOUND` although its first attempt had committed, which an undelete then showed. An attempt after that undelete ran a second time, since a receipt belongs to one database id.
+
+The owner now creates the key, and reports a missing database then, when no attempt can have run. The key has a hash of the database's id. A redirected request that finds no database, or another id, gets `OUTCOME_UNKNOWN`.
+That adds a request to the owner to each redirect, but none to the store.
+
+`OUTCOME_UNKNOWN` for every missing database would hide a misspelled name. A search of the deleted database's receipts would miss an attempt that is still on its way.
+Tests: `resent_write_to_a_deleted_database_does_not_deny_its_commit`, which was an expected failure, and `resent_write_reaches_no_later_database_and_names_a_missing_one`.

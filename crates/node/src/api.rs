@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_engine::{CursorPosition, SqlOptions};
-use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName, Restrictions, Usage};
+use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName, Restrictions, Sequence, Usage};
 use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::{Deserialize, Serialize};
@@ -140,6 +140,13 @@ pub enum Operation {
     AbortTransaction {
         baton: String,
     },
+    /// Follows a fork of the database, or a restore of `target` from it. `target_sequence` is in the reply to that.
+    RecordCopy {
+        target: DatabaseName,
+        target_sequence: Sequence,
+    },
+    /// Replies with a `Body` that has a new idempotency key, which is valid only for the present database of the name.
+    CreateRedirectKey,
     History(HistoryOperation),
     Pull(PullOperation),
 }
@@ -269,6 +276,8 @@ pub struct DatabaseInfo {
     /// `None` if the owner keeps no history.
     pub earliest_restorable_at_ms: Option<u64>,
     pub deleted_at_ms: Option<u64>,
+    /// A record of its shard from which on the database has this state. It is 0 in a listing.
+    pub shard_sequence: Sequence,
 }
 
 /// A failed request. Unless `code` is `OutcomeUnknown`, it has had no effect.

@@ -126,6 +126,12 @@ define_mutation_tests! {
         EndReplayAtStepTime in RestoresDuringLargeSnapshots violates P1Durability,
     ignoring_reversed_times_is_caught:
         IgnoreTimeReversals in RestoresAfterWrongClock violates P1Durability,
+    keeping_the_time_of_a_fast_clock_is_caught:
+        KeepFutureCommitTimes in RestoresAfterFastNode violates P1Durability,
+    ignoring_copy_marks_is_caught:
+        IgnoreCopyMarks in RecoveryWithoutFork violates P1Durability,
+    archiving_a_base_before_its_chunks_is_caught:
+        ArchiveBaseBeforeChunks in BaseWithUnarchivedCopyMark violates P1Durability,
     adopting_any_backup_options_is_caught:
         AdoptAnyBackupOptions in DifferingBackupOptions violates P1Durability,
     expiring_by_one_clock_is_caught:

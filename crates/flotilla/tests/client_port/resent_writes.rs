@@ -162,7 +162,6 @@ async fn refusal_of_a_resent_write_is_final() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a deleted database has no receipts")]
 async fn resent_write_to_a_deleted_database_does_not_deny_its_commit() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let query = fetch_redirect(&client, &[DENO_AGENT]).await;
@@ -172,5 +171,20 @@ async fn resent_write_to_a_deleted_database_does_not_deny_its_commit() {
     let response = client.post_json("/v1/namespaces/app/undelete", &json!({})).await;
     response.unwrap().require_success().unwrap();
     assert_eq!(count_items(&client).await, 1);
-    assert_ne!(status, 404, "known issue: a deleted database has no receipts");
+    assert_eq!(status, 504);
+    // The undeleted database has the commit, but not its receipt.
+    check_error(&post_sql(&client, &query, &[DENO_AGENT], INSERT).await, 504, "OUTCOME_UNKNOWN");
+    assert_eq!(count_items(&client).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resent_write_reaches_no_later_database_and_names_a_missing_one() {
+    let (_cluster, client) = start_cluster(configure_cluster(2)).await;
+    let query = fetch_redirect(&client, &[DENO_AGENT]).await;
+    client.delete_database("app").await.unwrap();
+    check_error(&post_sql(&client, "", &[DENO_AGENT], INSERT).await, 404, "DATABASE_NOT_FOUND");
+    client.create_database("app").await.unwrap();
+    client.execute_sql("app", &["CREATE TABLE items (value)"]).await.unwrap();
+    check_error(&post_sql(&client, &query, &[DENO_AGENT], INSERT).await, 504, "OUTCOME_UNKNOWN");
+    assert_eq!(count_items(&client).await, 0);
 }

@@ -434,8 +434,8 @@ async fn history_of_a_recovered_cluster_keeps_its_start_through_a_kill() {
 }
 
 /// Forks `shop` and deletes it, while the fork's pack cannot be archived. With `awaits_base`, a base passes the deletion.
-/// Returns the row count of the recovered `shop`, which had three rows at the fork and two at its deletion.
-async fn recover_deleted_parent_of_fork(awaits_base: bool) -> i64 {
+/// `shop` has three rows at the fork, and two at its deletion.
+async fn recover_deleted_parent_of_fork(awaits_base: bool) {
     let archive = Archive::start().await;
     let snapshot_period = if awaits_base { "500ms" } else { "1h" };
     let config = archive.configure_cluster(1).with_node_flag("--snapshot-period", snapshot_period);
@@ -490,29 +490,19 @@ async fn recover_deleted_parent_of_fork(awaits_base: bool) -> i64 {
     for (name, status) in [("renamed", 404), ("obsolete", 404), (&later_name, 200)] {
         assert_eq!(get_query_status(&client, name).await, status, "{name}");
     }
-    token_client.query_integer("shop", COUNT_ITEMS).await.unwrap()
+    let row_count = token_client.query_integer("shop", COUNT_ITEMS).await.unwrap();
+    // The complete time has then passed the fork, and may have passed the `DELETE`.
+    assert!(row_count == 3 || (outcome.exit_code, row_count) == (Some(4), 2), "{row_count} rows");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn recovery_keeps_the_deleted_parent_of_a_missing_fork() {
-    assert_eq!(recover_deleted_parent_of_fork(false).await, 2);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn recovery_keeps_the_deleted_parent_of_a_missing_fork_after_a_base() {
-    assert_eq!(recover_deleted_parent_of_fork(true).await, 2);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(
-    expected = "known issue: a recovery has the parent's DELETE, but not the fork before it"
-)]
 async fn recovery_without_a_fork_has_the_rows_of_its_parent() {
-    let row_count = recover_deleted_parent_of_fork(false).await;
-    assert!(
-        row_count == 3,
-        "known issue: a recovery has the parent's DELETE, but not the fork before it"
-    );
+    recover_deleted_parent_of_fork(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_without_a_fork_has_the_rows_of_its_parent_after_a_base() {
+    recover_deleted_parent_of_fork(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! Creates, describes, configures and deletes databases.
 
-use flotilla_format::{DEFAULT_PAGE_SIZE, DatabaseName, DatabaseSettings, Restrictions};
+use flotilla_format::{DEFAULT_PAGE_SIZE, DatabaseName, DatabaseSettings, Restrictions, Sequence};
 use flotilla_runtime::Pool;
 use flotilla_shard::{DatabaseView, NewDatabase, ShardError};
 
@@ -33,6 +33,7 @@ pub(crate) fn describe_database(
         earliest_restorable_at_ms: history_start_ms
             .map(|time_ms| time_ms.max(metadata.created_at_ms)),
         deleted_at_ms: None,
+        shard_sequence: Sequence::ZERO,
     }
 }
 
@@ -127,6 +128,18 @@ impl Execution {
         Ok(Reply::Done)
     }
 
+    pub(super) async fn record_copy(
+        &self,
+        target: DatabaseName,
+        target_sequence: Sequence,
+    ) -> Result<Reply, Failure> {
+        let id = self.open_database().await?.metadata.id;
+        self.check(self.shard.record_copy(&self.request.database, id, target, target_sequence))
+            .await?;
+        self.wait_until_shard_is_durable().await?;
+        Ok(Reply::Done)
+    }
+
     pub(super) async fn cancel_statements(
         &self,
         statement_id: Option<u64>,
@@ -185,11 +198,12 @@ impl Execution {
     }
 
     pub(super) fn create_info_reply(&self, database: &DatabaseView) -> Reply {
-        Reply::Info(describe_database(
+        let info = describe_database(
             self.request.database.clone(),
             &self.executor.peer_address,
             database,
             self.shard.get_history_start_ms(),
-        ))
+        );
+        Reply::Info(DatabaseInfo { shard_sequence: self.shard.get_sequence(), ..info })
     }
 }

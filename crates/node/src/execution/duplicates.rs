@@ -9,6 +9,7 @@ use flotilla_format::{DatabaseId, Receipt, ReceiptKey};
 use flotilla_shard::{DatabaseView, ReceiptError};
 
 use super::attempts::KeyLock;
+use super::redirected_writes::check_redirect_key;
 use super::{Execution, Executor, Origin};
 use crate::errors::{Failure, report_unknown_outcome};
 use crate::{ErrorCode, HistoryOperation, NodeError, Operation, Reply};
@@ -22,7 +23,7 @@ pub(super) enum Check<'a> {
 }
 
 /// An application's users do not know `database_id`, so they cannot search for two bodies with the same 64 bits.
-fn hash_request(database_id: DatabaseId, body: &[u8]) -> u64 {
+pub(super) fn hash_request(database_id: DatabaseId, body: &[u8]) -> u64 {
     let (mut hasher, mut hash) = (blake3::Hasher::new(), [0; 8]);
     hasher.update(&database_id.0.to_le_bytes()).update(body).finalize_xof().fill(&mut hash);
     u64::from_le_bytes(hash)
@@ -59,6 +60,7 @@ impl Execution {
         database_id: DatabaseId,
         key: String,
     ) -> Result<Check<'a>, Failure> {
+        check_redirect_key(&key, database_id)?;
         let body = self.request.body.clone();
         let compute_hash = move || hash_request(database_id, &body);
         let request_hash = match self.request.body.len() {

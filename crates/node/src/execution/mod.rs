@@ -316,6 +316,10 @@ impl Execution {
             }
             Operation::EndTransfer { transfer } => self.end_transfer(transfer),
             Operation::AbortTransaction { ref baton } => self.abort_transaction(baton).await,
+            Operation::RecordCopy { ref target, target_sequence } => {
+                self.record_copy(target.clone(), target_sequence).await
+            }
+            Operation::CreateRedirectKey => self.create_redirect_key().await,
             Operation::History(operation) => self.execute_history_operation(operation).await,
             Operation::Pull(operation) => self.execute_pull(operation).await,
         }
@@ -330,6 +334,7 @@ fn is_allowed(request: &Request) -> bool {
             Sql(_)
                 | FetchChunk(_)
                 | CheckCursorAccess
+                | CreateRedirectKey
                 | Describe
                 | DescribeWithUsage
                 | BeginExport

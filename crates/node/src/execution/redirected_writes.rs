@@ -1,15 +1,42 @@
 //! Makes the refusal of a redirected write final. Its client may have sent it before without knowing, and that attempt
 //! may arrive after the cause of the refusal has ended.
 
-use flotilla_format::ReceiptKey;
+use flotilla_format::{DatabaseId, ReceiptKey};
 
-use super::duplicates::Check;
+use super::duplicates::{Check, hash_request};
 use super::gate::is_independent_of_ownership;
 use super::{Execution, Executor, Origin};
-use crate::errors::Failure;
+use crate::errors::{Failure, report_unknown_outcome};
 use crate::{Credential, ErrorCode, REDIRECT_KEY_PREFIX, Reply};
 
+/// Separates the random part of a key from the hash that ties it to one database.
+const HASH_SEPARATOR: char = '.';
+
+fn append_database_hash(nonce: &str, id: DatabaseId) -> String {
+    format!("{nonce}{HASH_SEPARATOR}{:016x}", hash_request(id, nonce.as_bytes()))
+}
+
+/// Fails if `key` was created for another database of the name, which may have run an attempt. Its receipt does not
+/// outlast a deletion, also if an undelete follows.
+pub(super) fn check_redirect_key(key: &str, id: DatabaseId) -> Result<(), Failure> {
+    match key.split_once(HASH_SEPARATOR).filter(|_| key.starts_with(REDIRECT_KEY_PREFIX)) {
+        Some((nonce, _)) if key != append_database_hash(nonce, id) => {
+            Err(report_unknown_outcome("the database was deleted after the request's redirect")
+                .into())
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Execution {
+    /// A missing database is reported here, where no attempt can have run.
+    pub(super) async fn create_redirect_key(&self) -> Result<Reply, Failure> {
+        let id = self.open_database().await?.metadata.id;
+        let [high, low] = [(); 2].map(|()| self.executor.runtime.generate_random_u64());
+        let nonce = format!("{REDIRECT_KEY_PREFIX}{high:016x}{low:016x}");
+        Ok(Reply::Body(append_database_hash(&nonce, id).into()))
+    }
+
     /// Returns the key of a redirected request whose credential allows a commit.
     pub(super) fn find_redirect_key(&self) -> Option<String> {
         let key = self

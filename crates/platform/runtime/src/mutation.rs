@@ -102,6 +102,12 @@ pub enum Mutation {
     EndReplayAtStepTime,
     /// An earlier state is returned although the times of its database's commits run backwards across its time.
     IgnoreTimeReversals,
+    /// The time of a commit by a fast clock is never corrected.
+    KeepFutureCommitTimes,
+    /// A recovery keeps the later changes of a missing fork's source.
+    IgnoreCopyMarks,
+    /// A base may reach the archive before the chunks with its records.
+    ArchiveBaseBeforeChunks,
     /// A starting node's retention and archive become the cluster's, without an explicit option.
     AdoptAnyBackupOptions,
     /// A node advances the horizon by its own wall clock alone.

@@ -41,6 +41,7 @@ fn issue_token(authenticator: &Authenticator, access: Access) -> String {
         usage: Default::default(),
         earliest_restorable_at_ms: None,
         deleted_at_ms: None,
+        shard_sequence: Default::default(),
     };
     authenticator.issue_token(&info, access, NOW, Some(Duration::from_secs(60)))
 }

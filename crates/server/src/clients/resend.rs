@@ -4,11 +4,12 @@
 
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
-use flotilla_node::{ErrorCode, REDIRECT_KEY_PREFIX};
-use flotilla_runtime::Runtime;
+use flotilla_format::DatabaseName;
+use flotilla_node::{Credential, ErrorCode, Operation, Reply, Request};
 
 use super::Sender;
 use crate::error::ApiError;
+use crate::state::ServerState;
 
 const KEY_PREFIX: &str = "idempotency_key=";
 /// Go resends only over HTTP/2, after a proxy's `REFUSED_STREAM`, and names the protocol in its `User-Agent`.
@@ -28,22 +29,30 @@ pub fn find_query_key(uri: &Uri) -> Option<&str> {
 }
 
 /// The location is relative, so it is right behind any proxy, and the client keeps its `Authorization`.
-pub fn redirect_to_new_key(runtime: &Runtime, query: Option<&str>) -> Response {
-    let [high, low] = [(); 2].map(|()| runtime.generate_random_u64());
+pub async fn redirect_to_new_key(
+    state: &ServerState,
+    database: DatabaseName,
+    credential: Credential,
+    query: Option<&str>,
+) -> Result<Response, ApiError> {
+    let request = Request::new(database, credential, Operation::CreateRedirectKey);
+    let Reply::Body(key) = state.execute_as_client(request).await? else {
+        return Err(ApiError::from_unexpected_reply());
+    };
     let query = query.map(|query| format!("{query}&")).unwrap_or_default();
-    let location = format!("?{query}{KEY_PREFIX}{REDIRECT_KEY_PREFIX}{high:016x}{low:016x}");
-    (StatusCode::TEMPORARY_REDIRECT, [(header::LOCATION, location)]).into_response()
+    let location = format!("?{query}{KEY_PREFIX}{}", key.escape_ascii());
+    Ok((StatusCode::TEMPORARY_REDIRECT, [(header::LOCATION, location)]).into_response())
 }
 
 /// Converts the `error` of a redirected request, if it can precede the search for an earlier attempt's response, or
-/// if the owner does not log it to keep a delayed attempt from running. The token was valid at the redirect, so a lasting
-/// refusal of it keeps its code from the next request on.
+/// if the owner does not log it to keep a delayed attempt from running. The token and the database were valid at the
+/// redirect, so a lasting refusal of either keeps its code from the next request on.
 pub fn allow_for_earlier_attempt(error: ApiError) -> ApiError {
     use ErrorCode::*;
     match error.0.code {
         code @ (AuthExpired | AuthInvalid | Unauthorized | NotReady | RequestTimeout
         | TooManyRequests | Unavailable | IdempotencyLimit | OutOfMemory | Overloaded
-        | QueueTimeout) => {
+        | QueueTimeout | DatabaseNotFound) => {
             let message = format!(
                 "the request failed with {}, but its client may have sent it before; it may or may not have taken effect",
                 code.get_name()

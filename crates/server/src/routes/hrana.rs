@@ -247,7 +247,9 @@ async fn execute_request(
         if Box::pin(state.process_bytes(bytes.len(), move || may_commit_changes(endpoint, &bytes)))
             .await
         {
-            return Ok(resend::redirect_to_new_key(&state.runtime, parts.uri.query()));
+            let redirect =
+                resend::redirect_to_new_key(state, database.clone(), credential, parts.uri.query());
+            return Box::pin(redirect).await;
         }
     }
     let session = parts.extensions.get::<SessionState>().copied();

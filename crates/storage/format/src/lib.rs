@@ -43,7 +43,7 @@ pub use log::{BatchPart, BatchSummary, BlobPart, BlobRef, LogEntry, Payload, Slo
 pub use log_buckets::{Generation, LogBucketEntry, LogBucketRegistry};
 pub use metadata::*;
 pub use receipt_file::{ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, ReceiptIndex};
-pub use record::{Change, Receipt, ReceiptKey, Record};
+pub use record::{Change, CopyMark, Receipt, ReceiptKey, Record};
 pub use segment::{Section, SectionRef, SegmentIndex, SegmentRef, encode_segments};
 pub use time_reversals::TimeReversals;
 pub use usage::{ContinuedTotals, LateReport, Usage, UsageReport, UsageTotals};

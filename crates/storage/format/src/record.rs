@@ -11,7 +11,7 @@ use crate::envelope::{
 use crate::validation::decode_page_size;
 use crate::{
     ContinuedTotals, DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PackId,
-    PageDiff, Usage, decode_extensible, v1,
+    PageDiff, Sequence, Usage, decode_extensible, v1,
 };
 
 /// LZ4 cannot expand its input by more than this factor.
@@ -21,6 +21,8 @@ const VERSION_2_FLAG: u32 = 1 << 31;
 /// The index of `Change::Usage`.
 const USAGE_VARIANT: u32 = 7;
 const CONTINUED_TOTALS_TAG: u32 = 2;
+const COPY_MARK_TAG: u32 = 3;
+const TIME_CORRECTION_TAG: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -79,6 +81,22 @@ pub enum Change {
     Sync {
         generation: u32,
     },
+    /// It is stored as `Unchanged` with an optional field, like the next.
+    #[serde(skip)]
+    Copied(CopyMark),
+    /// No earlier change of the database was after the record's time, although a fast clock has given one a later time.
+    #[serde(skip)]
+    TimeCorrection,
+}
+
+/// Follows a durable fork of its database, or a restore of another database from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyMark {
+    pub target: DatabaseName,
+    /// The shard of `target` has the copy from this record on.
+    pub target_sequence: Sequence,
+    /// The last one of the source before the mark.
+    pub transaction_id: u64,
 }
 
 impl Change {
@@ -113,7 +131,12 @@ pub enum ReceiptKey {
 /// A record has no envelope of its own: the batch, section or blob part that contains it has one.
 impl Record {
     pub fn encode(&self) -> Bytes {
+        let encode_unchanged = |tag: u32, field: Vec<u8>| {
+            encode_compressed(&(Self { change: Change::Unchanged, ..self.clone() }, tag, field))
+        };
         match &self.change {
+            Change::Copied(mark) => encode_unchanged(COPY_MARK_TAG, serialize_after(&[], mark)),
+            Change::TimeCorrection => encode_unchanged(TIME_CORRECTION_TAG, Vec::new()),
             Change::Undelete { totals, .. } => {
                 encode_compressed(&(self, CONTINUED_TOTALS_TAG, serialize_after(&[], totals)))
             }
@@ -134,10 +157,18 @@ impl Record {
         match decompress_value(bytes)? {
             (false, serialized) => decode_extensible::<v1::Record>(&serialized).map(Self::from),
             (true, serialized) => {
-                let (mut record, [field]): (Self, _) =
-                    decode_payload_with_fields(&serialized, [CONTINUED_TOTALS_TAG])?;
-                if let Change::Undelete { totals, .. } = &mut record.change {
-                    *totals = decode_optional_field(field)?;
+                let tags = [CONTINUED_TOTALS_TAG, COPY_MARK_TAG, TIME_CORRECTION_TAG];
+                let (mut record, fields): (Self, _) =
+                    decode_payload_with_fields(&serialized, tags)?;
+                match (&mut record.change, fields) {
+                    (Change::Undelete { totals, .. }, [field, ..]) => {
+                        *totals = decode_optional_field(field)?;
+                    }
+                    (change @ Change::Unchanged, [_, Some(field), _]) => {
+                        *change = Change::Copied(decode_extensible(field)?);
+                    }
+                    (change @ Change::Unchanged, [.., Some(_)]) => *change = Change::TimeCorrection,
+                    _ => {}
                 }
                 Ok(record)
             }

@@ -124,7 +124,10 @@ impl ShardContents {
             self.receipts.insert(receipt);
         }
         let sequence = self.sequence;
-        if let Change::Commit { .. } | Change::Replace { .. } | Change::Delete = change
+        if let Change::Commit { .. }
+        | Change::Replace { .. }
+        | Change::Delete
+        | Change::TimeCorrection = change
             && let Some(Database { metadata, .. }) = self.databases.get(&name)
         {
             self.time_reversals.add_record(sequence, unix_time_ms, metadata.last_commit_at_ms);
@@ -182,7 +185,11 @@ impl ShardContents {
             (Change::Configure { settings }, Some(database)) => {
                 database.metadata.settings = settings;
             }
-            (Change::Unchanged, Some(_)) => {}
+            (Change::Unchanged | Change::Copied(_), Some(_)) => {}
+            (Change::TimeCorrection, Some(Database { metadata, .. })) => {
+                metadata.last_commit_at_ms = unix_time_ms;
+                metadata.created_at_ms = metadata.created_at_ms.min(unix_time_ms);
+            }
             (Change::Sync { generation }, Some(database)) => {
                 database.metadata.sync_generation = generation;
                 database.record_inherited_state();

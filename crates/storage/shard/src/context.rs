@@ -51,6 +51,8 @@ pub struct ShardContext {
     pub(crate) receipt_limits: ReceiptLimits,
     pub config: ShardConfig,
     pub(crate) backup_policy: Mutex<Arc<BackupPolicy>>,
+    /// The latest Unix time that the store's clock has shown at a read of the policy.
+    pub(crate) max_store_time_ms: AtomicU64,
     pub(crate) budget: Arc<WriteBudget>,
     /// The size of the records that were logged since the scheduler's last tick.
     pub(crate) new_record_bytes: AtomicU64,
@@ -93,6 +95,7 @@ impl ShardContext {
             receipt_limits: ReceiptLimits::new(config.max_receipt_bytes),
             config,
             backup_policy: Arc::new(backup_policy).into(),
+            max_store_time_ms: AtomicU64::new(0),
             budget,
             large_commit_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PACKS)),
             sweep_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SWEEPS)),

@@ -169,6 +169,11 @@ impl Shard {
         drop(previous);
     }
 
+    /// Returns the last logged record.
+    pub fn get_sequence(&self) -> Sequence {
+        self.state.lock().contents.sequence
+    }
+
     pub fn is_serving(&self) -> bool {
         self.state.lock().is_serving
     }
@@ -311,6 +316,7 @@ impl Shard {
             return Err(ShardError::Protected);
         }
         self.drop_unlogged_commits(database);
+        self.correct_commit_time(&mut state, name, self.context.get_unix_time_ms());
         self.log_database_usage(&mut state, id);
         let (unix_time_ms, record) =
             (self.context.get_deletion_time_ms(), self.create_record(name, id, Change::Delete));

@@ -79,8 +79,10 @@ impl Transfers {
     ) -> Result<DatabaseInfo, NodeError> {
         let guard = self.start_job(executor, Credential::Admin, TransferKind::Fork).await?;
         let run_fork = |job: Arc<Job>| async move {
-            job.retry_lost_transfer(|| attempt_fork(&job, &source, &target, max_size_bytes, time))
-                .await
+            let attempt = || attempt_fork(&job, &source, &target, max_size_bytes, time);
+            let fork = job.retry_lost_transfer(attempt).await?;
+            job.record_copy(&source, &fork).await;
+            Ok(fork)
         };
         guard.run_in_background(run_fork).await
     }

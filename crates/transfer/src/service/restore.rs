@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, DatabaseName};
 use flotilla_node::{
-    Credential, DatabaseInfo, EarlierState, HistoryOperation, NodeError, Operation, Timestamp,
+    Credential, DatabaseInfo, EarlierState, ErrorCode, HistoryOperation, NodeError, Operation,
+    Timestamp,
 };
 use futures::future;
 
@@ -36,7 +37,9 @@ impl Transfers {
                 import_regions(&job, &database, &export, ImportTarget::Existing(id), future::ok(()))
                     .await
             };
-            job.retry_lost_transfer(attempt).await
+            let restored = job.retry_lost_transfer(attempt).await?;
+            job.record_copy(&source, &restored).await;
+            Ok(restored)
         };
         guard.run_in_background(run_restore).await
     }
@@ -70,6 +73,20 @@ impl Transfers {
 }
 
 impl Job {
+    /// Tells the owner of `source` of its durable `copy`, so that no recovery has later changes of `source` without
+    /// that. A failure leaves the copy in place. It takes a request timeout, in which the archive normally gets the copy.
+    pub(super) async fn record_copy(&self, source: &DatabaseName, copy: &DatabaseInfo) {
+        let (target, target_sequence) = (copy.name.clone(), copy.shard_sequence);
+        let operation = Operation::RecordCopy { target, target_sequence };
+        let send = || self.send_repeatable_request(source, operation.clone(), Bytes::new());
+        if *source != copy.name
+            && let Err(error) = self.retry_lost_transfer(send).await
+            && error.code != ErrorCode::DatabaseNotFound
+        {
+            tracing::warn!(%source, copy = %copy.name, %error, "cannot record a copy in its source");
+        }
+    }
+
     /// `operation` changes nothing, and replies with `Reply::Info`.
     pub(super) async fn describe_database(
         &self,

@@ -66,6 +66,7 @@ impl OwnerState {
             usage: Default::default(),
             earliest_restorable_at_ms: None,
             deleted_at_ms: None,
+            shard_sequence: Default::default(),
         }))
     }
 }
@@ -116,7 +117,7 @@ impl MemoryOwner {
                     .insert(name.clone(), Vec::from_iter(regions.into_values()).concat().into());
                 state.describe_database(name)?
             }
-            Operation::CheckExport { .. } => Reply::Done,
+            Operation::CheckExport { .. } | Operation::RecordCopy { .. } => Reply::Done,
             Operation::EndTransfer { transfer } => {
                 state.transfers.remove(&transfer);
                 Reply::Done

@@ -71,6 +71,8 @@ pub struct Store {
     /// The responses to all machines pass through it before their own links.
     pub shared_download_link: Link,
     pub log_buckets: Mutex<LogBucketStates>,
+    /// By this much, the clock of all buckets is ahead.
+    pub clock_error: Mutex<Duration>,
     objects: Mutex<ObjectMap>,
     links: Mutex<BTreeMap<usize, Arc<Link>>>,
 }
@@ -410,7 +412,8 @@ impl StoreBackend for Client {
     }
 
     fn get_server_time(&self) -> Option<Duration> {
-        Some(Duration::from_secs(super::get_true_unix_time().as_secs()))
+        let time = super::get_true_unix_time() + *self.store.clock_error.lock();
+        Some(Duration::from_secs(time.as_secs()))
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {

@@ -70,8 +70,16 @@ pub enum Scenario {
     RestoresUnderZoneFaults,
     /// Earlier states, while snapshots wait for seconds between their cuts and their steps.
     RestoresDuringLargeSnapshots,
-    /// Earlier states after an owner's clock was ten minutes ahead.
+    /// Earlier states after the clocks of an owner and of the store were ten minutes ahead.
     RestoresAfterWrongClock,
+    /// The same after only the owner's was.
+    RestoresAfterFastNode,
+    /// A commit, a restore, a deletion or nothing follows one change by a fast clock.
+    ChangesAfterFastCommit,
+    /// A recovery lacks a fork, whose source has later changes.
+    RecoveryWithoutFork,
+    /// The same if a snapshot passes those changes before their chunk is stored.
+    BaseWithUnarchivedCopyMark,
     /// The owner dies between a restore's commit and its response.
     RepeatedRestore,
     /// The pages of a deleted database leave the packs that it has shared with another.
@@ -708,7 +716,17 @@ impl Scenario {
             }
             Self::RepeatedRestore => history::repeated_restore::run_repeated_restore().await,
             Self::RestoresAfterWrongClock => {
-                history::step_times::run_restores_after_wrong_clock().await
+                history::step_times::run_restores_after_wrong_clock(true).await
+            }
+            Self::RestoresAfterFastNode => {
+                history::step_times::run_restores_after_wrong_clock(false).await
+            }
+            Self::ChangesAfterFastCommit => {
+                history::wrong_clocks::run_changes_after_fast_commit().await
+            }
+            Self::RecoveryWithoutFork => history::forks::run_recovery_without_fork().await,
+            Self::BaseWithUnarchivedCopyMark => {
+                history::forks::run_base_with_unarchived_copy_mark().await
             }
             Self::DeletedPagesInIdleShard => {
                 history::deleted_pages::run_deleted_pages_in_idle_shard().await

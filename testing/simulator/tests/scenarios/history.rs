@@ -1,6 +1,6 @@
 use flotilla_simulator::Scenario;
 
-use crate::{assert_seeds_pass, count_failures};
+use crate::assert_seeds_pass;
 
 #[test]
 fn earlier_states_equal_the_recorded_ones_under_random_faults() {
@@ -71,11 +71,20 @@ fn recovery_has_the_other_databases_after_a_commit_by_a_fast_clock() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a commit by a fast clock ends later restores")]
 fn database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired() {
-    let failure_count =
-        count_failures(Scenario::RestoreAfterFastCommit, 2, "the export of a recent state");
-    assert_eq!(failure_count, 0, "known issue: a commit by a fast clock ends later restores");
+    assert_seeds_pass(Scenario::RestoreAfterFastCommit, 2);
+}
+
+#[test]
+fn earlier_states_are_exact_once_a_commit_by_a_fast_clock_is_corrected() {
+    assert_seeds_pass(Scenario::RestoresAfterFastNode, 12);
+    assert_seeds_pass(Scenario::ChangesAfterFastCommit, 24);
+}
+
+#[test]
+fn recovery_without_a_fork_ends_its_source_there() {
+    assert_seeds_pass(Scenario::RecoveryWithoutFork, 24);
+    assert_seeds_pass(Scenario::BaseWithUnarchivedCopyMark, 3);
 }
 
 #[test]

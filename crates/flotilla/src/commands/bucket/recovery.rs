@@ -180,11 +180,14 @@ fn format_summary(summary: &Summary) -> String {
     });
     if let (Some(end), None) = (summary.complete_until, summary.timestamp) {
         lines.push(format!("Some later commits are restored too. `--timestamp {end}` omits them."));
-        lines.extend(summary.pending_databases.iter().map(|name| {
-            format!("Database {name} was created later, and is not restored. If it is a fork, its source may have later changes.")
-        }));
+        lines.extend(
+            summary
+                .pending_databases
+                .iter()
+                .map(|name| format!("Database {name} was created later, and is not restored.")),
+        );
         if let Some(time) = summary.deletions_until.filter(|time| *time < end) {
-            lines.push(format!("The archive lacks packs from after {time}, so repeat the deletions after that time too."));
+            lines.push(format!("The archive lacks packs from after {time}, so repeat the deletions after that time too. `--timestamp {time}` has the source of a missing fork as it was before."));
         }
     }
     if let count @ 1.. = summary.shards_with_gaps.len() {

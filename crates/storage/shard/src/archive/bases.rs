@@ -89,6 +89,12 @@ impl BaseWriter<'_> {
         {
             return false;
         }
+        // A recovery that starts from the base finds the marks of recent forks only in the chunks.
+        while self.archive.state.lock().round_ends.chunks.sequence < manifest.checkpoint
+            && !is_mutated(Mutation::ArchiveBaseBeforeChunks)
+        {
+            self.archive.base_signal.notified().await;
+        }
         let deletions = self.read_deletions(&stored).await;
         self.archive.packs.remove_ids(&unused_packs);
         let base = ArchiveBase { manifest, unused_packs, deletions, chunk_end };

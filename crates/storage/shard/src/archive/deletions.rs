@@ -1,19 +1,68 @@
-//! What a recovery takes from the deletions and revocations that follow its state.
+//! What a recovery takes from the deletions and revocations that follow its state, and which late changes it omits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flotilla_format::{DatabaseName, DatabaseSettings, DeletionEvent};
+use flotilla_format::{DatabaseId, DatabaseName, DatabaseSettings, DeletionEvent, Sequence};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::ObjectError;
 use futures::StreamExt;
 
+use super::copies::LateCopy;
 use super::replay::Replay;
 use super::source::ShardSource;
+use crate::database::Database;
 
 /// By this much, the clock of an own issuer may be ahead.
 const MAX_ISSUER_SKEW_MS: u64 = 5000;
 
+/// A database before one of its records.
+struct EarlierDatabase {
+    name: DatabaseName,
+    database: Database,
+    /// Why it may lack earlier records too.
+    causes: BTreeSet<String>,
+}
+
 impl ShardSource<'_> {
+    /// Returns each database of `ends` before that record, unless its objects have expired or the archive began later.
+    async fn read_earlier_databases(
+        &self,
+        ends: Vec<(DatabaseName, Sequence, DatabaseId)>,
+    ) -> Vec<EarlierDatabase> {
+        let (mut ends_by_base, mut databases) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for end in ends {
+            let base_index = self.bases.iter().rposition(|key| key.checkpoint < end.1);
+            ends_by_base.entry(base_index.map_or(0, |index| index + 1)).or_default().push(end);
+        }
+        for (earlier_count, ends) in ends_by_base {
+            let sequences = ends.iter().map(|(name, sequence, _)| (name.clone(), *sequence));
+            let Ok(mut earlier) =
+                self.replay_before_deletions(earlier_count, sequences.collect()).await
+            else {
+                continue;
+            };
+            earlier.load_databases(ends.iter().map(|(name, ..)| name.clone()).collect()).await;
+            for (name, _, id) in ends {
+                // The packs of an expired base are deleted before it.
+                let is_usable = |database: &Database| {
+                    let mut layers = database.stored.layers.iter();
+                    database.metadata.id == id
+                        && layers.all(|layer| self.packs.contains_key(&layer.reference.pack))
+                };
+                let Some(database) = earlier.contents.databases.remove(&name).filter(is_usable)
+                else {
+                    continue;
+                };
+                let problems = &earlier.problems;
+                let is_incomplete =
+                    problems.has_gap || problems.incomplete_databases.contains(&name);
+                let causes = if is_incomplete { problems.causes.clone() } else { BTreeSet::new() };
+                databases.push(EarlierDatabase { name, database, causes });
+            }
+        }
+        databases
+    }
+
     fn get_unix_time_ms(&self) -> u64 {
         self.recovery.archive.get_runtime().get_unix_time().as_millis() as u64
     }
@@ -33,9 +82,12 @@ impl ShardSource<'_> {
 }
 
 impl Replay {
-    /// Adds the databases that were deleted after `complete_time_ms` and whose names are free, since another shard may
-    /// lack the fork that preceded such a deletion.
-    pub async fn omit_late_deletions(&mut self, source: &ShardSource<'_>, complete_time_ms: u64) {
+    /// Returns the deletions after `complete_time_ms`, in order.
+    pub async fn read_late_events(
+        &mut self,
+        source: &ShardSource<'_>,
+        complete_time_ms: u64,
+    ) -> Vec<DeletionEvent> {
         let late_bases = source.bases.iter().filter(|key| key.time_ms > complete_time_ms);
         let (mut reads, mut events) =
             (source.read_bases(late_bases.copied().collect()), Vec::new());
@@ -50,60 +102,88 @@ impl Replay {
         events.extend(self.contents.deletions.iter().cloned());
         events.retain(|event| event.unix_time_ms > complete_time_ms && !event.is_reversal);
         events.sort_by_key(|event| event.sequence);
-        let last_events: BTreeMap<_, _> =
-            events.into_iter().map(|event| (event.name.clone(), event)).collect();
-        self.load_databases(last_events.keys().cloned().collect()).await;
-        let mut events_by_base = BTreeMap::<_, Vec<_>>::new();
-        for event in last_events.into_values() {
-            if !self.contents.databases.contains_key(&event.name) {
-                let base_index =
-                    source.bases.iter().rposition(|key| key.checkpoint < event.sequence);
-                events_by_base
-                    .entry(base_index.map_or(0, |index| index + 1))
-                    .or_default()
-                    .push(event);
+        events
+    }
+
+    /// Adds the databases of the late `events` whose names are free, since another shard may lack the fork that
+    /// preceded such a deletion.
+    pub async fn omit_late_deletions(
+        &mut self,
+        source: &ShardSource<'_>,
+        events: &[DeletionEvent],
+    ) {
+        let mut last_events = BTreeMap::from_iter(events.iter().map(|event| (&event.name, event)));
+        self.load_databases(last_events.keys().copied().cloned().collect()).await;
+        last_events.retain(|name, _| !self.contents.databases.contains_key(*name));
+        let ends = last_events
+            .values()
+            .map(|event| (event.name.clone(), event.sequence, event.metadata.id));
+        for EarlierDatabase { name, mut database, causes } in
+            source.read_earlier_databases(ends.collect()).await
+        {
+            let event = last_events[&name];
+            if database.get_logged_version().transaction_id < event.transaction_id
+                && !causes.is_empty()
+            {
+                self.problems.causes.extend(causes);
+                self.problems.incomplete_databases.insert(name.clone());
             }
-        }
-        for (earlier_count, events) in events_by_base {
-            let ends = events.iter().map(|event| (event.name.clone(), event.sequence));
-            // The base may have expired, or the archive may have begun later.
-            let Ok(mut earlier) =
-                source.replay_before_deletions(earlier_count, ends.collect()).await
-            else {
-                continue;
-            };
-            earlier.load_databases(events.iter().map(|event| event.name.clone()).collect()).await;
-            events
-                .into_iter()
-                .for_each(|event| self.add_deleted_database(source, &mut earlier, event));
+            database.metadata.settings = event.metadata.settings;
+            self.insert_earlier_database(source, name, database);
         }
     }
 
-    fn add_deleted_database(
+    /// Puts each database whose copy may be missing back to its state after that copy. It keeps its latest settings.
+    pub async fn end_sources_of_missing_copies(
         &mut self,
         source: &ShardSource<'_>,
-        earlier: &mut Self,
-        event: DeletionEvent,
+        events: &[DeletionEvent],
     ) {
-        let DeletionEvent { name, metadata, transaction_id, .. } = event;
-        let database = earlier.contents.databases.remove(&name);
-        let Some(mut database) = database.filter(|database| database.metadata.id == metadata.id)
-        else {
-            return;
+        let mut copies = source.list_missing_copies().await;
+        self.load_databases(copies.keys().cloned().collect()).await;
+        let is_copied_state = |copy: &LateCopy, database: &Database| {
+            let version = database.get_logged_version();
+            (version.database_id, version.transaction_id)
+                == (copy.source_id, copy.mark.transaction_id)
         };
-        // The packs of an expired base are deleted before it.
-        let mut layers = database.stored.layers.iter();
-        if !layers.all(|layer| source.packs.contains_key(&layer.reference.pack)) {
-            return;
-        }
-        if database.get_logged_version().transaction_id < transaction_id
-            && (earlier.problems.has_gap || earlier.problems.incomplete_databases.contains(&name))
+        copies.retain(|name, copy| {
+            self.contents.databases.get(name).is_none_or(|latest| !is_copied_state(copy, latest))
+        });
+        let ends = copies.iter().map(|(name, copy)| (name.clone(), copy.sequence, copy.source_id));
+        for EarlierDatabase { name, mut database, .. } in
+            source.read_earlier_databases(ends.collect()).await
         {
-            self.problems.causes.extend(earlier.problems.causes.iter().cloned());
-            self.problems.incomplete_databases.insert(name.clone());
+            if !is_copied_state(&copies[&name], &database) {
+                continue;
+            }
+            let latest = self.contents.databases.get(&name).map(|latest| &latest.metadata);
+            let mut states =
+                latest.into_iter().chain(events.iter().rev().map(|event| &event.metadata));
+            let lineage = database.metadata.id.get_lineage();
+            match states.find(|metadata| metadata.id.get_lineage() == lineage) {
+                Some(metadata) => database.metadata.settings = metadata.settings,
+                None => source.revoke_tokens(&mut database.metadata.settings),
+            }
+            let is_own = |event: &DeletionEvent| event.metadata.id.get_lineage() == lineage;
+            if latest.is_some_and(|latest| latest.id.get_lineage() != lineage)
+                || events.iter().any(|event| {
+                    event.name == name && !is_own(event) && event.sequence > copies[&name].sequence
+                })
+            {
+                source.revoke_issuer_tokens(&mut database.metadata.settings);
+            }
+            self.insert_earlier_database(source, name, database);
         }
-        database.metadata.settings = metadata.settings;
-        if self.created_lineages.get(&name).is_some_and(|last| *last != metadata.id.get_lineage()) {
+    }
+
+    fn insert_earlier_database(
+        &mut self,
+        source: &ShardSource<'_>,
+        name: DatabaseName,
+        mut database: Database,
+    ) {
+        let lineage = database.metadata.id.get_lineage();
+        if self.created_lineages.get(&name).is_some_and(|last| *last != lineage) {
             source.revoke_issuer_tokens(&mut database.metadata.settings);
         }
         self.contents.catalog.deleted.remove(&name);

@@ -83,7 +83,9 @@ impl Recovery {
         let mut replay = source.replay_until(self.time_ms).await?;
         if self.time_ms.is_none() {
             if let Some(time_ms) = self.pack_time_ms {
-                replay.omit_late_deletions(source, time_ms).await;
+                let events = replay.read_late_events(source, time_ms).await;
+                replay.omit_late_deletions(source, &events).await;
+                replay.end_sources_of_missing_copies(source, &events).await;
             }
             if replay.problems.has_gap {
                 replay.revoke_all_tokens(source).await;

@@ -5,6 +5,7 @@ mod bases;
 mod binding;
 mod chunks;
 mod continuation;
+mod copies;
 mod deletions;
 mod expiry;
 mod folding;

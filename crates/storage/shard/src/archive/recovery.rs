@@ -19,6 +19,7 @@ use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
+use super::copies::LateCopyCache;
 use super::expiry::read_backup_policy;
 use super::packs::{PackDamage, read_pack};
 use super::progress::read_reports;
@@ -81,6 +82,7 @@ pub struct Recovery {
     /// As of the start.
     pub(super) policy: BackupPolicy,
     pub(super) progress: ArchiveProgress,
+    pub(super) late_copies: LateCopyCache,
     pub(super) time_ms: Option<u64>,
     pub(super) archive: Store,
     pub(super) page_store: Arc<PageStore>,
@@ -136,6 +138,7 @@ impl Recovery {
             timeline,
             policy: read_backup_policy(&archive).await,
             progress,
+            late_copies: vec![Default::default(); shard_count as usize],
             time_ms,
             page_store: PageStore::new(archive.clone(), Arc::new(NoCacheDevice), cache_config),
             archive,

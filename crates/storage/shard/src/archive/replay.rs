@@ -8,10 +8,11 @@ use flotilla_format::archive::{ArchiveChunk, ChunkKey, RecordedLoss, ShardProble
 use flotilla_format::keys::format_pack_key;
 use flotilla_format::{
     Change, DatabaseName, DatabaseSettings, Lineage, LostRecords, Manifest, Record, Sequence,
+    ShardId,
 };
 use flotilla_pages::PackSet;
-use flotilla_store::ObjectError;
-use futures::{StreamExt, stream};
+use flotilla_store::{ObjectError, Store};
+use futures::{Stream, StreamExt, stream};
 
 use super::packs::list_named_packs;
 use super::source::{MAX_CONCURRENT_READS, ShardSource};
@@ -57,6 +58,25 @@ pub(super) struct Replay {
     pub problems: ShardProblems,
 }
 
+/// The records of a chunk, and its losses.
+type ChunkContents = (Vec<(Sequence, Record)>, Vec<RecordedLoss>);
+
+pub(super) fn read_chunks(
+    archive: &Store,
+    shard: ShardId,
+    keys: Vec<ChunkKey>,
+) -> impl Stream<Item = Result<ChunkContents, ObjectError>> + Send {
+    let reads = stream::iter(keys).map(move |key| async move {
+        let key = key.format_key(shard);
+        let ArchiveChunk { records, losses } = archive.read_value(&key).await?.value;
+        let records =
+            records.into_iter().map(|(sequence, bytes)| Ok((sequence, Record::decode(&bytes)?)));
+        let records = records.collect::<Result<_, _>>();
+        Ok((records.map_err(|error| ObjectError::Unreadable(key, error))?, losses))
+    });
+    reads.buffered(MAX_CONCURRENT_READS)
+}
+
 impl Replay {
     /// Adds the losses of `chunks` to `losses`. Returns `None` if `base` has records that a later repair has given up.
     pub async fn replay_chunks(
@@ -68,9 +88,11 @@ impl Replay {
     ) -> Option<Self> {
         chunks.retain(|chunk| end.last_sequence.is_none_or(|last| chunk.previous < last));
         chunks.sort_by_key(|chunk| chunk.previous);
+        let mut corrections = BTreeMap::new();
         loop {
             let mut replay = Self::load_base(source, base.clone(), losses, end.time_ms)?;
-            if replay.apply_chunks(source, &chunks, losses, end).await.is_continue() {
+            let application = replay.apply_chunks(source, &chunks, losses, &mut corrections, end);
+            if application.await.is_continue() {
                 return Some(replay);
             }
         }
@@ -115,28 +137,18 @@ impl Replay {
         })
     }
 
-    /// Breaks if it has changed `losses`, which may affect the records that it has applied.
+    /// Breaks if it has changed `losses` or `corrections`, which may affect the records that it has passed.
+    /// `corrections` has the last known `Change::TimeCorrection` of each name up to the time.
     async fn apply_chunks(
         &mut self,
         source: &ShardSource<'_>,
         keys: &[ChunkKey],
         losses: &mut Vec<RecordedLoss>,
+        corrections: &mut BTreeMap<DatabaseName, Sequence>,
         end: &ReplayEnd,
     ) -> ControlFlow<()> {
-        let reads = stream::iter(keys.to_vec()).map(|key| async move {
-            let object_key = key.format_key(source.shard);
-            let chunk = source.recovery.archive.read_value::<ArchiveChunk>(&object_key).await?;
-            let mut records = Vec::new();
-            for (sequence, bytes) in chunk.value.records {
-                let record = Record::decode(&bytes);
-                records.push((
-                    sequence,
-                    record.map_err(|error| ObjectError::Unreadable(object_key.clone(), error))?,
-                ));
-            }
-            Ok::<_, ObjectError>((records, chunk.value.losses))
-        });
-        let mut reads = reads.buffered(MAX_CONCURRENT_READS);
+        let mut reads = read_chunks(&source.recovery.archive, source.shard, keys.to_vec());
+        let mut has_new_correction = false;
         for key in keys {
             let (mut records, mut new_losses) =
                 match reads.next().await.expect("each key has a read") {
@@ -160,7 +172,15 @@ impl Replay {
             self.load_databases(records.iter().map(|(_, record)| record.name.clone()).collect())
                 .await;
             for (sequence, record) in records {
-                let is_late = end.time_ms.is_some_and(|time_ms| record.unix_time_ms > time_ms);
+                let is_late = end.time_ms.is_some_and(|time_ms| record.unix_time_ms > time_ms)
+                    && corrections.get(&record.name).is_none_or(|last| *last < sequence);
+                if record.change == Change::TimeCorrection
+                    && !is_late
+                    && self.frozen_names.get(&record.name) == Some(&FreezeCause::LaterCommit)
+                {
+                    corrections.insert(record.name.clone(), sequence);
+                    has_new_correction = true;
+                }
                 // A record that follows a repair needs the repaired state, whatever the clock of that repair said.
                 let is_needed = |loss: &&mut RecordedLoss| {
                     !is_late
@@ -177,7 +197,7 @@ impl Replay {
             self.last_sequence = self.last_sequence.max(key.last);
         }
         self.skip_to(keys.iter().map(|key| key.last).max().unwrap_or_default());
-        ControlFlow::Continue(())
+        if has_new_correction { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     /// Continues after `sequence`. As after a repair, the databases without a missing record are not affected.
@@ -248,8 +268,11 @@ impl Replay {
         let conflict = self.contents.find_conflict(&record);
         let missing_pack = list_named_packs(&record).find(|(id, _)| !source.packs.contains_key(id));
         let obstacle = match record.change {
-            Change::Unchanged => return,
-            Change::Configure { .. } | Change::Usage { .. } | Change::Sync { .. } => {
+            Change::Unchanged | Change::Copied(_) => return,
+            Change::Configure { .. }
+            | Change::Usage { .. }
+            | Change::Sync { .. }
+            | Change::TimeCorrection => {
                 if is_late || conflict.is_some() {
                     return;
                 }

@@ -108,7 +108,7 @@ impl<'a> ShardSource<'a> {
         first_later_index + 1
     }
 
-    /// Returns the state before the deletions `end_sequences`, which the first `earlier_count` bases precede.
+    /// Returns the state before the records `end_sequences`, which the first `earlier_count` bases precede.
     pub async fn replay_before_deletions(
         &self,
         earlier_count: usize,

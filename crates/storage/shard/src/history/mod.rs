@@ -4,6 +4,7 @@
 //! two. The packs of a step stay until it has expired, and the logs keep their segments as long.
 
 mod chain;
+mod clocks;
 mod deletions;
 mod expiry;
 mod rebuild;
@@ -69,22 +70,7 @@ impl ShardContext {
     pub fn set_backup_policy(&self, policy: BackupPolicy) {
         self.log.set_has_history(policy.has_history());
         *self.backup_policy.lock() = policy.into();
-    }
-
-    /// Returns whether the store's clock is closer to `last_time_ms`, that of a database's previous commit, than to the
-    /// earlier `time_ms` of its next one. That commit then rightly counts as later, and no timestamp is ambiguous.
-    pub(crate) fn is_clock_behind(&self, time_ms: u64, last_time_ms: u64) -> bool {
-        let store_time_ms = self.store.get_server_time().map_or(0, |time| time.as_millis() as u64);
-        store_time_ms > time_ms.midpoint(last_time_ms)
-    }
-
-    /// A deletion expires by its time. So it gets the store's if that and the cluster's horizon both show that this
-    /// node's clock is behind. The store's alone may be ahead, and would then move the deletion past later changes.
-    pub(crate) fn get_deletion_time_ms(&self) -> u64 {
-        let (policy, time_ms) = (self.get_backup_policy(), self.get_unix_time_ms());
-        let is_behind = time_ms < policy.horizon_ms + policy.get_retention().as_millis() as u64;
-        let store_time = self.store.get_server_time().filter(|_| is_behind);
-        time_ms.max(store_time.map_or(0, |time| time.as_millis() as u64))
+        self.record_store_time();
     }
 
     /// Sets the start time in the `manifest` of a claim if the shard's snapshots have no history, as after an upgrade

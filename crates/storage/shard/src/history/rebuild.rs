@@ -59,7 +59,12 @@ struct Replay {
 fn is_timed_change(record: &Record) -> bool {
     !matches!(
         record.change,
-        Change::Configure { .. } | Change::Unchanged | Change::Usage { .. } | Change::Sync { .. }
+        Change::Configure { .. }
+            | Change::Unchanged
+            | Change::Usage { .. }
+            | Change::Sync { .. }
+            | Change::Copied(_)
+            | Change::TimeCorrection
     )
 }
 
@@ -129,12 +134,18 @@ impl Rebuild<'_> {
         Ok(self.get_version(&replay))
     }
 
-    /// Returns the first deletion or undelete after `time_ms` that a snapshot has.
-    async fn find_later_event(&self, time_ms: u64) -> Result<Option<Sequence>, HistoryError> {
+    /// Returns the first deletion or undelete after `time_ms` and after record `correction` that a snapshot has.
+    async fn find_later_event(
+        &self,
+        time_ms: u64,
+        correction: Sequence,
+    ) -> Result<Option<Sequence>, HistoryError> {
         let mut sequence = None;
         let find_event = |events: &[DeletionEvent]| {
             let mut events = events.iter().filter(|event| {
-                event.metadata.id.get_lineage() == self.lineage && event.unix_time_ms > time_ms
+                event.metadata.id.get_lineage() == self.lineage
+                    && event.unix_time_ms > time_ms
+                    && event.sequence > correction
             });
             sequence = sequence.or(events.next().map(|event| event.sequence));
         };
@@ -143,21 +154,73 @@ impl Rebuild<'_> {
         Ok(sequence)
     }
 
+    /// Returns whether the base of `replay` has a change after `time_ms`. `event` is a result of `find_later_event`.
+    fn is_later_base(&self, replay: &Replay, time_ms: u64, event: Option<Sequence>) -> bool {
+        event.is_some_and(|sequence| sequence <= replay.step.checkpoint)
+            || (self.get_database(replay))
+                .is_some_and(|database| database.metadata.last_commit_at_ms > time_ms)
+    }
+
+    /// Searches the steps in which times run backwards across `time_ms`, from the last one back, since the log of a
+    /// commit by a fast clock may have expired. Returns the first that has a `Change::TimeCorrection` up to that time,
+    /// with its last such record, or whose base has no later change.
+    async fn find_corrected_step(
+        &self,
+        time_ms: u64,
+        reversals: &TimeReversals,
+        event: Option<Sequence>,
+    ) -> Result<Option<(Replay, Option<Sequence>)>, HistoryError> {
+        let find_number = async |sequence: Sequence| {
+            let is_match = |step: &HistoryRef<StepLocation>| {
+                time_ms < step.end_time_ms && sequence <= step.target.last_sequence
+            };
+            self.chain.find_step(is_match).await.map(|(number, _)| number)
+        };
+        for sequences in reversals.list_crossing_records(time_ms).into_iter().rev() {
+            let (first, last) =
+                (find_number(*sequences.start()).await?, find_number(*sequences.end()).await?);
+            for number in (first..=self.chain.last_number.min(last + 1)).rev() {
+                // `check_reversals` refuses the time if this skips a correction.
+                let Ok(replay) = self.load_base(|step| number <= step.number).await else {
+                    continue;
+                };
+                let mut correction = None;
+                let record_correction = |sequence, record: Record| {
+                    if record.change == Change::TimeCorrection
+                        && self.is_own_record(&record)
+                        && record.unix_time_ms <= time_ms
+                    {
+                        correction = Some(sequence);
+                    }
+                    Ok(ControlFlow::<()>::Continue(()))
+                };
+                if replay.step.checkpoint < *sequences.end() {
+                    self.chain.visit_records(&replay.step, record_correction).await?;
+                }
+                if correction.is_some() || !self.is_later_base(&replay, time_ms, event) {
+                    return Ok(Some((replay, correction)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Replays the last step whose base has no change of the database after `time_ms`.
     async fn rebuild_at_time(
         &self,
         time_ms: u64,
         reversals: &TimeReversals,
     ) -> Result<Option<Arc<Version>>, HistoryError> {
-        let event_sequence = self.find_later_event(time_ms).await?;
-        let is_later = |replay: &Replay| {
-            event_sequence.is_some_and(|sequence| sequence <= replay.step.checkpoint)
-                || (self.get_database(replay))
-                    .is_some_and(|database| database.metadata.last_commit_at_ms > time_ms)
-        };
-        let mut replay = self.load_base(|step| time_ms < step.end_time_ms).await?;
-        // Clocks that differ can put the start of a history before its first base.
-        if is_later(&replay) {
+        let mut event = self.find_later_event(time_ms, Sequence::ZERO).await?;
+        let (mut replay, correction) =
+            match self.find_corrected_step(time_ms, reversals, event).await? {
+                Some(start) => start,
+                None => (self.load_base(|step| time_ms < step.end_time_ms).await?, None),
+            };
+        if let Some(sequence) = correction {
+            event = self.find_later_event(time_ms, sequence).await?;
+        } else if self.is_later_base(&replay, time_ms, event) {
+            // Clocks that differ can put the start of a history before its first base.
             return Err(HistoryError::Incomplete("it begins with a later commit".to_owned()));
         }
         let (mut end_number, mut end_error, mut distance) = (self.chain.last_number + 1, None, 1);
@@ -165,7 +228,7 @@ impl Rebuild<'_> {
         while replay.step_number + 1 < end_number && !is_mutated(Mutation::EndReplayAtStepTime) {
             let number = replay.step_number + distance.min((end_number - replay.step_number) / 2);
             match self.load_base(|step| number <= step.number).await {
-                Ok(base) if !is_later(&base) => {
+                Ok(base) if !self.is_later_base(&base, time_ms, event) => {
                     base_versions.extend(self.get_version(&base));
                     (replay, distance) = (base, distance.saturating_mul(SEARCH_GROWTH_FACTOR));
                 }
@@ -173,7 +236,9 @@ impl Rebuild<'_> {
                 result => (end_number, end_error) = (number, result.err()),
             }
         }
-        let is_end = |_, record: &Record| is_timed_change(record) && record.unix_time_ms > time_ms;
+        let is_end = |sequence, record: &Record| {
+            Some(sequence) > correction && is_timed_change(record) && record.unix_time_ms > time_ms
+        };
         match self.replay_until(&mut replay, is_end).await? {
             Some((sequence, record)) => {
                 self.check_reversals(time_ms, sequence, &record, reversals).await?
@@ -209,7 +274,7 @@ impl Rebuild<'_> {
         let find_earlier_time = |sequence, record: Record| {
             let is_reversed = sequence > end_sequence
                 && self.is_own_record(&record)
-                && is_timed_change(&record)
+                && (is_timed_change(&record) || record.change == Change::TimeCorrection)
                 && record.unix_time_ms <= time_ms;
             Ok(match is_reversed {
                 true => ControlFlow::Break(record.unix_time_ms),

@@ -56,7 +56,7 @@ pub async fn run_late_progress_report() -> Result<(), Failure> {
     Ok(require_complete_time(cluster, time).await?)
 }
 
-/// A base has a record that no chunk has yet. That is no gap for a time before the record.
+/// A base has a record that no chunk has yet, as release 0.5.0 wrote them. That is no gap for a time before the record.
 pub async fn run_base_ahead_of_chunks() -> Result<(), Failure> {
     let cluster = &start_cluster(configure_cluster(1, 1)).await?;
     let timelines = create_timelines(cluster, 1).await?;
@@ -67,11 +67,17 @@ pub async fn run_base_ahead_of_chunks() -> Result<(), Failure> {
     bases.wait_for_match().await;
     let time = get_timestamp();
     sleep(10 * SECOND).await;
-    let _chunks = hold_uploads(cluster, "records/");
+    let _reports = hold_uploads(cluster, "progress/");
+    let list_chunks =
+        || cluster.store.list_objects(&format_bucket_key(Some(ARCHIVE_BUCKET), "records/"));
+    let earlier_count = list_chunks().len();
     write_row().await?;
     sleep(2 * cluster.config.node.snapshot_period).await;
     drop(bases);
     sleep(10 * SECOND).await;
+    list_chunks()[earlier_count..]
+        .iter()
+        .for_each(|chunk| cluster.store.replace_object(&chunk.key, None));
     require_exact_recovery(cluster, ARCHIVE_BUCKET + 1, &timelines[0], time).await
 }
 

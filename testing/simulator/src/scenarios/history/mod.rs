@@ -6,6 +6,7 @@ pub mod archive_gaps;
 pub mod archive_rules;
 mod client;
 pub mod deleted_pages;
+pub mod forks;
 pub mod policy;
 pub mod repeated_restore;
 pub mod step_times;

@@ -101,16 +101,18 @@ pub async fn run_restores_during_large_snapshots() -> Result<(), Failure> {
 }
 
 /// An owner's clock is ten minutes ahead for some snapshots, during which one of two databases commits. After its
-/// correction, the other one has its exact states, and the first has none that lacks a commit.
-pub async fn run_restores_after_wrong_clock() -> Result<(), Failure> {
+/// correction, both have their exact states. If the store's clock was ahead too, those of the first may be refused.
+pub async fn run_restores_after_wrong_clock(is_store_ahead: bool) -> Result<(), Failure> {
     run_script(create_config(), async |cluster| {
         let timelines = create_timelines(cluster, 2).await?;
         let (affected, other) = timelines.split_at(1);
         let process = cluster.find_owner(0)?.machine.get_process().expect("the owner runs");
         process.platform.set_wall_clock_error(10 * MINUTE.as_millis() as i64);
+        *cluster.store.clock_error.lock() = 10 * MINUTE * u32::from(is_store_ahead);
         let duration = Duration::from_secs(choose_item(&[12, 35]));
         update_rows(affected, duration, Duration::from_secs(1)).await?;
         process.platform.set_wall_clock_error(0);
+        *cluster.store.clock_error.lock() = Duration::ZERO;
         sleep(Duration::from_secs(choose_item(&[0, 25]))).await;
         let mut samples = Vec::new();
         for _ in 0..4 {
@@ -127,11 +129,11 @@ pub async fn run_restores_after_wrong_clock() -> Result<(), Failure> {
             let sample = other[0].take_sample(other_time).await;
             other[0].check_sample(&sample).map_err(Failure::from_loss)?;
             match affected[0].take_sample(affected_time).await.result {
-                Err(error) if error.code == ErrorCode::TimestampOutOfRange => {
+                Err(error) if error.code == ErrorCode::TimestampOutOfRange && is_store_ahead => {
                     count_event("history.ambiguous")
                 }
                 result => {
-                    let file = result.map_err(|error| error.to_string())?;
+                    let file = result.map_err(|error| Failure::from_loss(error.to_string()))?;
                     affected[0]
                         .check_recovered_file(Some(&file), affected_time, affected_time)
                         .map_err(Failure::from_loss)?

@@ -150,7 +150,7 @@ impl<'a> Timeline<'a> {
             .ok_or_else(|| format!("a change of {} got {error:?}", self.client.name))
     }
 
-    async fn restore_in_place(&self) -> Result<(), String> {
+    pub async fn restore_in_place(&self) -> Result<(), String> {
         let source = choose_item(&self.states.borrow());
         let Some(file) = &source.file else { return Ok(()) };
         let (id, request_time) = (self.describe_database().await?.id, get_true_unix_time());
@@ -159,7 +159,7 @@ impl<'a> Timeline<'a> {
         self.record_import(request_time, &source, result).await
     }
 
-    async fn delete_and_undelete(&self) -> Result<(), String> {
+    pub async fn delete_and_undelete(&self) -> Result<(), String> {
         let source = self.states.borrow().last().cloned().expect("`create` records a state");
         let (id, deletion_time) = (self.describe_database().await?.id, get_true_unix_time());
         if let Err(error) = self.client.execute(Operation::Delete).await {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use flotilla_node::{HistoryOperation, Operation};
 
-use super::archive::{recover_cluster, wait_until_archived};
-use super::archive_rules::{SECOND, configure_cluster, start_cluster};
+use super::archive::wait_until_archived;
+use super::archive_rules::{SECOND, configure_cluster, require_exact_recovery, start_cluster};
 use super::{MINUTE, create_timelines, get_timestamp, update_rows};
 use crate::cluster::Cluster;
 use crate::environment::ARCHIVE_BUCKET;
+use crate::executor::random::{self, choose_item};
 use crate::executor::sleep;
 use crate::failure::Failure;
 
@@ -28,8 +29,7 @@ async fn run_with_clock_error<T>(
     result
 }
 
-/// Over 32 bases after one commit by a fast clock, a recovery to a time has another database of the shard, and has or
-/// names that commit's.
+/// Over 32 bases after one commit by a fast clock, a recovery to a time has that database and another one of the shard.
 pub async fn run_recovery_after_fast_commit() -> Result<(), Failure> {
     let mut config = configure_cluster(1, 1);
     config.node.snapshot_period = 2 * SECOND;
@@ -40,15 +40,43 @@ pub async fn run_recovery_after_fast_commit() -> Result<(), Failure> {
     update_rows(&timelines, 3 * MINUTE, SECOND).await?;
     let time = get_timestamp();
     wait_until_archived(cluster).await?;
-    let describe = |error| format!("the recovery lacks the other database: {error}");
-    let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1), Some(time)).await;
-    let (report, databases) = result.map_err(|error| describe(error.to_string()))?;
-    let mut names =
-        report.shard_problems.values().flat_map(|problems| &problems.incomplete_databases);
-    let is_named = names.any(|name| name.as_str() == timelines[0].client.name);
-    for timeline in &timelines[usize::from(is_named)..] {
-        let file = databases.get(&timeline.client.name).map(|(_, file)| file);
-        timeline.check_recovered_file(file, time, time).map_err(describe)?;
+    for (index, timeline) in timelines.iter().enumerate() {
+        require_exact_recovery(cluster, ARCHIVE_BUCKET + 1 + index, timeline, time).await?;
+    }
+    Ok(())
+}
+
+/// A creation or a commit by a fast clock is followed by commits, a restore, an undelete or only a snapshot. From then
+/// on, the history and the archive have the exact states.
+pub async fn run_changes_after_fast_commit() -> Result<(), Failure> {
+    let mut config = configure_cluster(1, 1);
+    config.node.snapshot_period = choose_item(&[2 * SECOND, MINUTE]);
+    let cluster = &start_cluster(config).await?;
+    let creation_error_ms = choose_item(&[0, CLOCK_ERROR_MS]);
+    let timelines =
+        run_with_clock_error(cluster, creation_error_ms, create_timelines(cluster, 1)).await?;
+    let timeline = &timelines[0];
+    run_with_clock_error(cluster, CLOCK_ERROR_MS, timeline.write_rows(WRITE_SCRIPT)).await?;
+    let mut times = Vec::new();
+    if random::generate_bool(0.3) {
+        sleep(2 * cluster.config.node.snapshot_period).await;
+        times.push(get_timestamp());
+    }
+    for index in 0..6 {
+        sleep(random::generate_log_uniform_duration(4..4096)).await;
+        match choose_item(&["commit", "restore", "undelete"]) {
+            "restore" => timeline.restore_in_place().await?,
+            "undelete" if index == 0 => timeline.delete_and_undelete().await?,
+            _ => timeline.write_rows(WRITE_SCRIPT).await?,
+        }
+        sleep(SECOND / 100).await;
+        times.push(get_timestamp());
+    }
+    wait_until_archived(cluster).await?;
+    for (index, time) in times.into_iter().enumerate() {
+        let file = timeline.take_sample(time).await.result.map_err(|error| error.to_string())?;
+        timeline.check_recovered_file(Some(&file), time, time).map_err(Failure::from_loss)?;
+        require_exact_recovery(cluster, ARCHIVE_BUCKET + 1 + index, timeline, time).await?;
     }
     Ok(())
 }
