@@ -89,7 +89,7 @@ The first three rows are alternating runs of release builds of 0.4.2 and of this
 host took processor time from the last three runs, of which one misses the target of 30 ms. Prisma ran on a machine with a load average of 40-75, against a
 debug build. In the simulator, ten such transactions must take under 15 store round trips.
 
-The checker's rule changed with the promise. A revoked token's open transaction may get at most two more answers, 200 ms apart, and each must show its snapshot.
+The checker's rule changed with the promise. A revoked token's open transaction could get two more answers, 200 ms apart, from its snapshot. That rule is strict again, since [tokens without the write lock](bugs/tokens-and-clocks.md) now confirm each read.
 
 On idle cores, one run of `bench/dependent_transactions.py` had 92.7 a second, and alone a p50 of 20.3 ms and a p99 of 25.6 ms. Three rounds of 40 Prisma transactions all succeeded, in 1.3 to 1.8 s each.
 

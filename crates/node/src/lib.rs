@@ -19,6 +19,7 @@ mod protocol;
 mod pull;
 mod recent_failures;
 mod routing;
+mod sql_health;
 mod statement_timeout;
 mod status;
 mod timestamp;

@@ -17,6 +17,7 @@ use crate::execution::Executor;
 use crate::generation::renew_generation;
 use crate::ownership::{Balancer, Ownership};
 use crate::routing::{Router, ShardClaims};
+use crate::sql_health::EngineHealth;
 use crate::warnings::WarningMonitor;
 use crate::{NodeConfig, NodeError, Reply, Request};
 
@@ -91,6 +92,7 @@ impl Node {
         let sealing_store = store.with_runtime(services.runtime).with_class(TrafficClass::Recovery);
         let context =
             ShardContext::new(log.clone(), page_store, store.clone(), shard_config, backup_policy);
+        let engine = Engine::start(runtime.clone(), config.get_engine_config());
         let cluster_services = ClusterServices {
             min_shedding_load: config.base_load / 100,
             profile: MemberProfile {
@@ -99,6 +101,7 @@ impl Node {
                 zone: config.zone.clone(),
             },
             log,
+            sql: Arc::new(EngineHealth(engine.clone())),
             transport: services.transport,
             control_store: store.with_class(TrafficClass::Control),
             sealing_store,
@@ -110,7 +113,6 @@ impl Node {
             Pool::Foreground,
             shards.clone().store_usage_periodically(context.clone(), config.usage_period),
         );
-        let engine = Engine::start(runtime.clone(), config.get_engine_config());
         let executor = Executor::new(context.clone(), engine.clone(), &config);
         let router =
             Router::start(cluster.clone(), shards.clone(), executor.clone(), shard_count, &config);
@@ -171,11 +173,12 @@ impl Node {
         self.this.upgrade().expect("a node exists only inside an Arc")
     }
 
-    /// Returns whether the node has joined and is not draining.
+    /// Returns whether the node has joined, is not draining, and can run SQL.
     pub fn is_ready(&self) -> bool {
         !self.runtime.is_cancelled()
             && (self.cluster.own.is_accepting() || self.cluster.is_suspended())
             && self.ownership.has_known_all_owners()
+            && !self.is_sql_stalled()
     }
 
     /// Returns whether the node is ready, can load shards, reaches the store and its peers, and forwards requests

@@ -21,6 +21,7 @@ use crate::health::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
 use crate::sealer::Sealer;
+use crate::sql_progress::{SqlHealth, SqlProgress};
 use crate::view::{MAX_ORPHAN_WEIGHT, Phase, Slowness, WATCHED_MEMBER_COUNT};
 use crate::watcher::Watcher;
 use crate::{CallError, Directory, Member, MemberProfile, encode_reply};
@@ -32,6 +33,7 @@ pub struct ClusterServices {
     pub min_shedding_load: u32,
     pub profile: MemberProfile,
     pub log: Arc<Log>,
+    pub sql: Arc<dyn SqlHealth>,
     pub transport: Arc<dyn Transport>,
     /// On `Pool::Log`, for heartbeats and for watching other members.
     pub control_store: Store,
@@ -91,6 +93,7 @@ impl Cluster {
             messenger: messenger.clone(),
             store: store.clone(),
             log: log.clone(),
+            sql: SqlProgress::new(services.sql),
             sweep_signal: Default::default(),
             checks: Default::default(),
             heartbeat_times: Default::default(),
@@ -211,6 +214,11 @@ impl Cluster {
     /// Returns whether this node can do its work, and delays no request that it forwards.
     pub fn is_healthy(&self) -> bool {
         !self.is_impaired() && self.own.get_slowness() != Some(Slowness::Entry)
+    }
+
+    /// Returns whether neither a statement nor a probe has succeeded for seconds.
+    pub fn is_sql_stalled(&self) -> bool {
+        self.health_monitor.is_sql_stalled()
     }
 
     pub fn is_store_throttled(&self) -> bool {

@@ -22,6 +22,7 @@ use crate::control::{
 use crate::messenger::Messenger;
 use crate::probe::Objects::{Blobs, Layers, Log, Nodes, Segments, Shards};
 use crate::probe::Step;
+use crate::sql_progress::{SQL, SqlProgress};
 use crate::view::Slowness;
 use crate::{Directory, Member};
 
@@ -45,6 +46,7 @@ pub(crate) struct HealthMonitor {
     pub messenger: Arc<Messenger>,
     pub store: Store,
     pub log: Arc<flotilla_log::Log>,
+    pub sql: SqlProgress,
     pub sweep_signal: tokio::sync::Notify,
     pub min_shedding_load: u32,
     pub has_joined: AtomicBool,
@@ -59,7 +61,8 @@ pub(crate) struct HealthMonitor {
 
 /// Returns all that commits, reads, checkpoints and takeovers need.
 fn list_steps() -> impl Iterator<Item = Step> {
-    [Log, Blobs, Segments, Layers, Shards, Nodes].into_iter().flat_map(|o| [(Put, o), (Get, o)])
+    let directories = [Log, Blobs, Segments, Layers, Shards, Nodes].into_iter();
+    directories.flat_map(|o| [(Put, o), (Get, o)]).chain([SQL])
 }
 
 impl HealthMonitor {
@@ -180,6 +183,7 @@ impl HealthMonitor {
                     (stalled_time >= 2 * self.get_round_duration()).then_some(MIN_PROBE_BYTES);
                 Progress { overdue_size, success_count: log.get_durable_lsn().0 }
             }
+            SQL => self.get_sql_progress(),
             (Get, Log) if log.get_unconfirmed_time() >= MIN_TIMEOUT => Progress {
                 overdue_size: Some(MIN_PROBE_BYTES),
                 ..log.get_progress(Get, Log.into(), size)

@@ -14,6 +14,7 @@ mod probe;
 mod protocol;
 mod sealer;
 mod slowness;
+mod sql_progress;
 mod view;
 mod watcher;
 
@@ -24,4 +25,5 @@ pub use control::{
 pub use directory::Directory;
 pub use messenger::CallError;
 pub use protocol::encode_reply;
+pub use sql_progress::SqlHealth;
 pub use view::{MAX_ORPHAN_WEIGHT, Member, MemberProfile, Route, View};

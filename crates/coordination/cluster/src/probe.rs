@@ -29,6 +29,8 @@ pub(crate) enum Objects {
     Shards,
     Nodes,
     Heartbeats,
+    /// No directory: see `sql_progress`.
+    Sql,
 }
 
 pub(crate) type Step = (Method, Objects);
@@ -67,6 +69,7 @@ impl HealthMonitor {
             let (key, condition) = match objects {
                 Objects::Log => return self.log.probe_slots(method, size).await,
                 Objects::Blobs => return self.log.probe_blobs(method, size).await,
+                Objects::Sql => return self.probe_sql().await,
                 Objects::Segments => (format_segment_key(own.incarnation, id), PutCondition::None),
                 Objects::Layers => (format_pack_probe_key(id), PutCondition::None),
                 Objects::Shards => (generate_key(MANIFEST_PREFIX), PutCondition::Absent),
@@ -75,7 +78,9 @@ impl HealthMonitor {
             };
             store.try_probe(method, &key, size, condition).await
         };
-        self.sweep_signal.notify_one();
+        if objects != Objects::Sql {
+            self.sweep_signal.notify_one();
+        }
         let is_success = runtime.run_with_timeout(timeout, probe).await?;
         is_success.then(|| runtime.get_elapsed_time(start_time) + own.get_entry_delay())
     }

@@ -167,11 +167,13 @@ impl Execution {
         client_receipt: Option<Receipt>,
     ) -> Result<Reply, Failure> {
         let ReleaseCondition { transaction_id, confirmation } = outcome.condition;
+        let is_token = matches!(self.request.credential, Credential::Token { .. });
         let needs_confirmation = match confirmation {
             // Only the present owner knows that no other attempt with the client's key has committed.
             _ if client_receipt.is_some() => true,
             Confirmation::None => false,
-            Confirmation::Recent => !self.has_recent_confirmation(),
+            Confirmation::FreshForToken if is_token => true,
+            Confirmation::Recent | Confirmation::FreshForToken => !self.has_recent_confirmation(),
             Confirmation::Fresh => true,
         };
         let durability = self.wait_until_state_is_durable(id, transaction_id);

@@ -21,6 +21,7 @@ use crate::connection_pool::ConnectionPool;
 use crate::cursors::CursorTable;
 use crate::database::Database;
 use crate::expiry::{ExpiryGuard, run_expiry};
+use crate::health::Health;
 use crate::interruption::{AdmittedJob, ThreadPermits};
 use crate::job::Job;
 use crate::plan::Plan;
@@ -39,7 +40,8 @@ pub struct Engine {
     pub(crate) runtime: Runtime,
     pub(crate) config: EngineConfig,
     pub(crate) pool: ConnectionPool,
-    budget: Arc<MemoryBudget>,
+    pub(crate) budget: Arc<MemoryBudget>,
+    pub(crate) health: Health,
     pub(crate) cursors: CursorTable,
     /// No tenant chooses a key, and the simulator needs a deterministic order.
     pub(crate) databases: RwLock<HashMap<VolumeId, Arc<Database>, FixedState>>,
@@ -58,6 +60,7 @@ impl Engine {
             runtime: runtime.clone(),
             pool: ConnectionPool::new(budget.clone(), &config),
             budget,
+            health: Health::default(),
             thread_permits: ThreadPermits::new(&config),
             config,
             cursors: CursorTable::default(),

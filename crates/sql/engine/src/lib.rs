@@ -13,6 +13,7 @@ mod database;
 mod engine;
 mod execution;
 mod expiry;
+mod health;
 mod interruption;
 mod job;
 mod plan;

@@ -92,8 +92,10 @@ pub enum Confirmation {
     #[default]
     None,
     /// One from just before the request. The response shows only its transaction's own writes, and a snapshot
-    /// that was confirmed when it was taken (journal/interactive-transactions.md).
+    /// that was confirmed when it was taken. It holds the write lock meanwhile (journal/interactive-transactions.md).
     Recent,
+    /// The same without the write lock. It is `Fresh` for a token, which a successor may have revoked.
+    FreshForToken,
     /// A store request that was sent after the request arrived.
     Fresh,
 }

@@ -6,29 +6,26 @@ use futures::future::join;
 use rand::RngExt;
 use serde_json::Value;
 
-use super::pipeline::{Failure, parse_status};
+use super::pipeline::{Failure, Pipeline, parse_status};
 use super::session::{Recorder, Session};
 use crate::{Action, Entry, OperationKind, Outcome, Rule};
 
 const MAX_REVOCATION_DELAY_MS: u64 = 30;
-const RECENT_CONFIRMATION_AGE: Duration = Duration::from_millis(200);
-/// The first read may be that recent. So may the second, if the owner was paused with its clock stopped.
-const MAX_REVOKED_READ_COUNT: usize = 3;
 
 impl Session<'_> {
     pub async fn run_revocation(&mut self) -> Outcome {
         let mut recorder = self.begin_operation(OperationKind::Revocation, Vec::new());
-        if let Err(failure) = self.revoke_token_in_use(&mut recorder).await {
+        if let Err(failure) = self.revoke_token_in_use(&recorder).await {
             recorder.record_failure(&failure);
         }
         recorder.complete_operation()
     }
 
-    async fn revoke_token_in_use(&mut self, recorder: &mut Recorder<'_>) -> Result<(), Failure> {
+    async fn revoke_token_in_use(&mut self, recorder: &Recorder<'_>) -> Result<(), Failure> {
         let mut token_session = self.workload.start_session(self.client, self.database);
         token_session.token = Some(self.issue_token().await?);
         let (mut reader_baton, mut writer_baton) = (None, None);
-        let snapshot = token_session.begin_transaction("BEGIN", &mut reader_baton).await.ok();
+        token_session.begin_transaction("BEGIN", &mut reader_baton).await.ok();
         self.begin_transaction("BEGIN IMMEDIATE", &mut writer_baton).await.ok();
 
         let revocation = async {
@@ -46,37 +43,16 @@ impl Session<'_> {
             recorder.record_anomaly(Rule::Revocation, description);
         }
 
-        if let Some(snapshot) = snapshot.filter(|_| last_entry.is_ok() && reader_baton.is_some()) {
-            token_session.check_revoked_reader(recorder, snapshot, &mut reader_baton).await;
+        if last_entry.is_ok() && reader_baton.is_some() {
+            let mut read = Pipeline::from_statements(vec![self.build_read()]);
+            read.baton = reader_baton.clone();
+            if token_session.send_pipeline(&read).await.statements[0].is_ok() {
+                let description = "the token's transaction answered a read after its revocation";
+                recorder.record_anomaly(Rule::Revocation, description.to_owned());
+            }
         }
         self.close_stream(reader_baton).await;
         last_entry.map(drop)
-    }
-
-    /// A replaced owner may answer from the transaction's `snapshot` while its last confirmation is recent.
-    async fn check_revoked_reader(
-        &mut self,
-        recorder: &mut Recorder<'_>,
-        snapshot: Entry,
-        baton: &mut Option<String>,
-    ) {
-        for index in 0..MAX_REVOKED_READ_COUNT {
-            if index > 0 {
-                self.client.sleep(RECENT_CONFIRMATION_AGE).await;
-            }
-            let read = self.build_read();
-            let result = self.continue_stream(read, baton, false).await;
-            let Some(entry) = result.is_ok().then(|| recorder.parse_read(&result)).flatten() else {
-                return;
-            };
-            if entry != snapshot {
-                let description =
-                    format!("after its revocation, the token read {entry}, expected {snapshot}");
-                return recorder.record_anomaly(Rule::Revocation, description);
-            }
-        }
-        let description = "the token's transaction kept answering reads after its revocation";
-        recorder.record_anomaly(Rule::Revocation, description.to_owned());
     }
 
     async fn issue_token(&mut self) -> Result<String, Failure> {

@@ -23,6 +23,8 @@ const PRECISE_TIMER_RESOLUTION: Duration = Duration::from_micros(50);
 pub const EXTENSIBLE_REQUEST_TIMEOUT: Duration = Duration::new(1, 1);
 const EXTENDED_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
+type Job = Box<dyn FnOnce() + Send>;
+
 /// The operating system of one process.
 pub struct SimulatedPlatform {
     pub process: ProcessId,
@@ -30,6 +32,8 @@ pub struct SimulatedPlatform {
     is_request_timeout_extended: AtomicBool,
     /// Without one, jobs take no time.
     processor: Mutex<Option<Processor>>,
+    /// No job starts while this is set.
+    blocked_jobs: Mutex<Option<Vec<Job>>>,
 }
 
 impl SimulatedPlatform {
@@ -39,6 +43,7 @@ impl SimulatedPlatform {
             wall_clock_error_ms: AtomicI64::new(0),
             is_request_timeout_extended: AtomicBool::new(false),
             processor: Mutex::default(),
+            blocked_jobs: Mutex::default(),
         }
     }
 
@@ -49,6 +54,11 @@ impl SimulatedPlatform {
 
     pub fn set_processor(&self, profile: ProcessorProfile) {
         self.processor.lock().get_or_insert_with(|| Processor::new(profile)).set_profile(profile);
+    }
+
+    pub fn set_jobs_blocked(&self, is_blocked: bool) {
+        let jobs = std::mem::replace(&mut *self.blocked_jobs.lock(), is_blocked.then(Vec::new));
+        jobs.into_iter().flatten().for_each(|job| self.spawn_blocking(job));
     }
 
     pub fn set_wall_clock_error(&self, error_ms: i64) {
@@ -67,6 +77,9 @@ impl Platform for SimulatedPlatform {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        if let Some(jobs) = &mut *self.blocked_jobs.lock() {
+            return jobs.push(job);
+        }
         let (process, delay) =
             (self.process, self.processor.lock().as_mut().map(Processor::enqueue_job));
         match delay {

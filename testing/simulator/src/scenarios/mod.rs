@@ -3,6 +3,7 @@
 mod abandoned_buckets;
 mod abandoned_work;
 mod balancing;
+mod blocked_jobs;
 mod busy_successor;
 mod capacity;
 mod catalog;
@@ -428,6 +429,14 @@ pub enum Scenario {
     ReadAfterRevocation,
     /// The same at an owner that was replaced while its clock stood still. It fails, which is a known issue.
     ReadAfterRevocationAndPause,
+    /// Like `ReadAfterRevocation`, in a transaction that holds the write lock.
+    WriterAfterRevocation,
+    /// Like `ReadAfterRevocationAndPause`, in a transaction that holds the write lock.
+    WriterAfterRevocationAndPause,
+    /// No job starts on one node, and then on any.
+    BlockedJobs,
+    /// The jobs of one node wait for seconds.
+    QueuedJobs,
     /// Merges stall during a database's last writes.
     IdleAfterStalledMerges,
     /// The same, and its owner is killed.
@@ -999,8 +1008,20 @@ impl Scenario {
             Self::TakeoverBesideAbandonedFetches => {
                 abandoned_work::run_takeover_beside_abandoned_fetches().await
             }
-            Self::ReadAfterRevocation => revocation::run_read_after_revocation(false).await,
-            Self::ReadAfterRevocationAndPause => revocation::run_read_after_revocation(true).await,
+            Self::ReadAfterRevocation => {
+                revocation::run_read_after_revocation("BEGIN", false).await
+            }
+            Self::ReadAfterRevocationAndPause => {
+                revocation::run_read_after_revocation("BEGIN", true).await
+            }
+            Self::WriterAfterRevocation => {
+                revocation::run_read_after_revocation("BEGIN IMMEDIATE", false).await
+            }
+            Self::WriterAfterRevocationAndPause => {
+                revocation::run_read_after_revocation("BEGIN IMMEDIATE", true).await
+            }
+            Self::BlockedJobs => blocked_jobs::run_blocked_jobs().await,
+            Self::QueuedJobs => blocked_jobs::run_queued_jobs().await,
             Self::UsageThroughCatalog => usage::run_usage_through_catalog().await,
             Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
             Self::TakeoverWithDamagedCatalog => catalog::run_takeover_with_damaged_blocks().await,

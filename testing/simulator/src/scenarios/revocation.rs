@@ -54,7 +54,7 @@ pub async fn run_revocation_after_takeover() -> Result<(), Failure> {
 
 /// A revoked token continues its open transaction at the first owner. If `is_paused`, that was paused with its clock
 /// stopped, and replaced meanwhile.
-pub async fn run_read_after_revocation(is_paused: bool) -> Result<(), Failure> {
+pub async fn run_read_after_revocation(begin: &str, is_paused: bool) -> Result<(), Failure> {
     run_script(ClusterConfig::new(3, 1, 1), async |cluster| {
         let (owner, name) = (cluster.find_owner(0)?, get_database_name(0));
         cluster.client_timeout.set(Duration::from_secs(10));
@@ -74,14 +74,15 @@ pub async fn run_read_after_revocation(is_paused: bool) -> Result<(), Failure> {
             let request =
                 create_request(&name, Operation::Sql(Default::default()), body.to_string().into());
             let credential =
-                Credential::Token { is_read_only: true, scope, expiry_time_ms: u64::MAX };
+                Credential::Token { is_read_only: false, scope, expiry_time_ms: u64::MAX };
             let reply = send_to(Target::Only(owner.index), Request { credential, ..request }).await;
             let Ok(Reply::Body(body)) = reply else { return None };
             serde_json::from_slice::<Value>(&body)
                 .ok()
                 .filter(|body| body["results"][0]["type"] == "ok")
         };
-        let response = read_schema(Value::Null, "BEGIN; SELECT * FROM sqlite_schema").await;
+        let response =
+            read_schema(Value::Null, &format!("{begin}; SELECT * FROM sqlite_schema")).await;
         let baton = response.ok_or("the first read has failed".to_owned())?["baton"].take();
 
         let process = owner.machine.get_process().ok_or("the owner has no process".to_owned())?.id;

@@ -176,13 +176,29 @@ fn abandoned_fetches_delay_no_claim() {
 #[test]
 fn live_owner_answers_no_revoked_token() {
     assert_seeds_pass(Scenario::ReadAfterRevocation, 4);
+    assert_seeds_pass(Scenario::WriterAfterRevocation, 4);
+}
+
+#[test]
+fn paused_owner_answers_no_revoked_token() {
+    assert_seeds_pass(Scenario::ReadAfterRevocationAndPause, 4);
+}
+
+#[test]
+fn node_that_can_run_no_sql_loses_its_shards() {
+    assert_seeds_pass(Scenario::BlockedJobs, 12);
+}
+
+#[test]
+fn node_whose_jobs_wait_for_seconds_stays_healthy() {
+    assert_seeds_pass(Scenario::QueuedJobs, 4);
 }
 
 #[test]
 #[should_panic(expected = "known issue: a stopped clock extends the reads of a revoked token")]
-fn paused_owner_answers_no_revoked_token() {
+fn paused_owner_answers_no_revoked_token_in_a_write_transaction() {
     let failure_count =
-        count_failures(Scenario::ReadAfterRevocationAndPause, 2, "a revoked token has read");
+        count_failures(Scenario::WriterAfterRevocationAndPause, 2, "a revoked token has read");
     assert_eq!(
         failure_count, 0,
         "known issue: a stopped clock extends the reads of a revoked token"

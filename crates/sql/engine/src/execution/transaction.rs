@@ -85,6 +85,9 @@ impl Execution<'_> {
         let initial_state = connection.get_transaction_state();
         let result = function(connection, &mut self.output);
         let result = reconcile_transaction(connection, kind, initial_state, result);
+        if result.is_ok() {
+            self.engine.health.record_success();
+        }
         // A plain BEGIN shows nothing. Its transaction is confirmed by the request that first reads.
         if kind.is_transaction_control() && result.is_ok() && !connection.is_pinned() {
             if commits_writes {
@@ -98,7 +101,8 @@ impl Execution<'_> {
         let confirmation = match self.snapshot_choice {
             None if is_mutated(Mutation::TrustPinnedSnapshot) => Confirmation::None,
             // An earlier request took the snapshot, and its client has the baton only after its confirmation.
-            None if result.is_ok() => Confirmation::Recent,
+            None if result.is_ok() && has_write_lock => Confirmation::Recent,
+            None if result.is_ok() => Confirmation::FreshForToken,
             _ => Confirmation::Fresh,
         };
         shown.condition.require(read_id.unwrap_or(snapshot_id), confirmation);

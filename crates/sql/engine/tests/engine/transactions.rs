@@ -1,6 +1,6 @@
 //! Commits, snapshots, the write lock, and the conditions on which a response may be sent.
 
-use flotilla_engine::Confirmation::{self, Fresh, Recent};
+use flotilla_engine::Confirmation::{self, Fresh, FreshForToken};
 use flotilla_engine::{Access, SqlError, Volume, VolumeError};
 use serde_json::json;
 
@@ -34,13 +34,13 @@ fn request_without_changes_needs_confirmation() {
 }
 
 #[test]
-fn each_snapshot_of_a_transaction_is_confirmed_by_the_request_that_takes_it() {
+fn every_read_of_a_transaction_is_confirmed() {
     let mut client = Client::with_table();
     assert_eq!(get_conditions(client.send_statements(&["BEGIN"])), (0, Confirmation::None));
     client.open_stream().execute(INSERT);
     assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, Fresh));
     client.open_stream().execute(INSERT);
-    assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, Recent));
+    assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, FreshForToken));
     assert_eq!(client.execute(COUNT), "1");
     let response = client.send_statements(&["COMMIT", COUNT]);
     assert_eq!(format_rows(&response.results[1]), "2");
