@@ -89,7 +89,7 @@ def time_beside_neighbors(
 
 
 def time_node(options: argparse.Namespace, directory: str, row_count: int) -> Intervals:
-    with run_cluster(options.binary, directory, 1, options.node_flags) as [(url, node_id)]:
+    with run_cluster(options.binary, directory, 1, options.node_flags) as [(url, node_id, _, _)]:
 
         def execute(sql: str) -> None:
             body = {"requests": [{"type": "sequence", "sql": sql}, {"type": "close"}]}
