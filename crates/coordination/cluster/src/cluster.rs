@@ -216,7 +216,7 @@ impl Cluster {
         !self.is_impaired() && self.own.get_slowness() != Some(Slowness::Entry)
     }
 
-    /// Returns whether neither a statement nor a probe has succeeded for seconds.
+    /// Returns whether neither a request nor a probe has had a thread and memory for seconds.
     pub fn is_sql_stalled(&self) -> bool {
         self.health_monitor.is_sql_stalled()
     }

@@ -18,7 +18,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the failure rule needs of the SQL engine.
 pub trait SqlHealth: Send + Sync {
-    /// Returns whether any statement has succeeded since the last call.
+    /// Returns whether any request has had a thread and memory since the last call.
     fn take_success(&self) -> bool;
 
     /// Returns whether a request would get a thread and memory. It waits for as long as that request would.
@@ -38,7 +38,7 @@ impl SqlProgress {
 }
 
 impl HealthMonitor {
-    /// Any statement counts, so a node with a long queue is never probed, and an idle one is once a second.
+    /// Any request counts, so a node with a long queue is never probed, and an idle one is once a second.
     pub fn get_sql_progress(&self) -> Progress {
         let (success_count, success_time) = &mut *self.sql.successes.lock();
         if self.sql.engine.take_success() {

@@ -37,6 +37,8 @@ async fn check_health(
         "the node was fenced, and waits for the store"
     } else if state.node.is_isolated() {
         "the node reaches neither the store nor its peers"
+    } else if state.node.is_sql_stalled() {
+        "the node can run no SQL: it lacks a thread or memory"
     } else if !is_ready(&state) {
         "the node is joining or draining"
     } else if query.as_deref() == Some("strict") && !state.node.is_preferred() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use flotilla_runtime::Pool;
+use flotilla_runtime::{Pool, is_memory_exhausted};
 use tokio::sync::Mutex;
 
 use crate::Engine;
@@ -21,7 +21,7 @@ pub(crate) struct Health {
 
 impl Health {
     pub fn record_success(&self) {
-        // A store for each statement would pass the cache line between the cores.
+        // A store for each job would pass the cache line between the cores.
         if !self.has_success.load(Relaxed) {
             self.has_success.store(true, Relaxed);
         }
@@ -29,9 +29,10 @@ impl Health {
 }
 
 impl Engine {
-    /// Returns whether any statement has succeeded since the last call.
+    /// Returns whether the job of any request has ended since the last call, and could get memory. Its result does
+    /// not matter: after a node's shards have moved, all jobs in its queue fail.
     pub fn take_success(&self) -> bool {
-        self.health.has_success.swap(false, Relaxed)
+        self.health.has_success.swap(false, Relaxed) && !is_memory_exhausted()
     }
 
     /// Takes the path of a request: a foreground task, a job, the engine's locks, and memory.

@@ -107,8 +107,9 @@ impl Engine {
             let run = move || {
                 drop(processor_wait);
                 let AdmittedJob { database, job, .. } = &request;
-                execution::run(&engine, database, job, stream, committer, options)
-                    .map_err(|discarded| (Box::new(request), discarded))
+                let result = execution::run(&engine, database, job, stream, committer, options);
+                engine.health.record_success();
+                result.map_err(|discarded| (Box::new(request), discarded))
             };
             let run = async {
                 match has_low_priority {

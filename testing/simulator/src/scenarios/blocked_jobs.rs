@@ -60,7 +60,7 @@ pub async fn run_blocked_jobs() -> Result<(), Failure> {
     .await
 }
 
-/// A probe would wait for over 10 s, but a statement succeeds every 0.25 s.
+/// A probe would wait for over 10 s, but a job ends every 0.25 s.
 pub async fn run_queued_jobs() -> Result<(), Failure> {
     run_script(ClusterConfig::new(3, 1, 48), async |cluster| {
         let (owner, incarnations) = (cluster.find_owner(0)?.index, cluster.list_incarnations());

@@ -85,9 +85,6 @@ impl Execution<'_> {
         let initial_state = connection.get_transaction_state();
         let result = function(connection, &mut self.output);
         let result = reconcile_transaction(connection, kind, initial_state, result);
-        if result.is_ok() {
-            self.engine.health.record_success();
-        }
         // A plain BEGIN shows nothing. Its transaction is confirmed by the request that first reads.
         if kind.is_transaction_control() && result.is_ok() && !connection.is_pinned() {
             if commits_writes {
