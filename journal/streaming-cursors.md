@@ -21,7 +21,7 @@ but that snapshot, also in later steps (`idle_readers_delay_no_request_and_see_t
 | Rust's `libsql` runs statements while it iterates over rows | The next request waits for the reader | It would deadlock a program that worked up to 32 MiB |
 | | Outside a transaction the baton names a new stream. Inside one, the next request lets the job run 32 MiB ahead | Chosen |
 | The database moves | Run the query again, and skip a prefix with the same hash | Not built. The rest could show the client's own later writes, so a loop that copies rows would copy its copies. With an equal commit id it would help only idle databases |
-| | An `error` entry | Chosen. A cursor counts as an open transaction, so balancing waits for it. Each attempt at a move then suspended the shard, so none begins beside a cursor |
+| | An `error` entry | Chosen. A cursor counts as an open transaction, so balancing waits for it. Each attempt at a move then suspended the shard, so none begins beside a cursor. A drain [now saves the rest](cursors-across-moves.md) |
 
 Rust's `libsql` takes a clean end of the body for the end of the rows. So HTTP/1.0, whose bodies end with their connection, gets no stream.
 

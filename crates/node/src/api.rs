@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_engine::{CursorPosition, SqlOptions};
-use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName, Restrictions, Sequence, Usage};
+use flotilla_format::{
+    DatabaseId, DatabaseMetadata, DatabaseName, Epoch, Restrictions, Sequence, Usage,
+};
 use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::{Deserialize, Serialize};
@@ -77,6 +79,8 @@ pub enum Operation {
     /// Continues a `PartialBody`, and replies with another one, which may be empty, or with the last `Body`.
     FetchChunk(CursorPosition),
     CloseCursor(CursorPosition),
+    /// Keeps the cursor open, if it exists. Fails if `FetchChunk` would refuse the credential.
+    RenewCursor(CursorPosition),
     /// Succeeds if the credential may still read the rows of a cursor.
     CheckCursorAccess,
     /// Replies with `Info`.
@@ -107,6 +111,8 @@ pub enum Operation {
     },
     /// Pins the current durable state and replies with `Export`. Any valid token may export.
     BeginExport,
+    /// Like `BeginExport`, for the state of an export that an earlier owner has begun.
+    ResumeExport(ExportedState),
     /// Replies with bytes `region * REGION_BYTES ..` of the pinned SQLite file, up to `REGION_BYTES`.
     ReadExport {
         transfer: TransferId,
@@ -179,6 +185,18 @@ pub enum EarlierState {
     Deletion(DatabaseId),
 }
 
+/// Lets a later owner find the version of an export, in the history if the database has changed since.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExportedState {
+    pub epoch: Epoch,
+    pub database_id: DatabaseId,
+    pub transaction_id: u64,
+    /// A Unix time at which the database had that version.
+    pub time_ms: u64,
+    /// The first record after it, if the time alone does not name it.
+    pub end_sequence: Option<Sequence>,
+}
+
 /// New values for some fields of `Restrictions`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RestrictionChanges {
@@ -232,7 +250,7 @@ impl Request {
 pub enum Reply {
     Done,
     Body(Bytes),
-    /// Whole lines of a cursor's response, and the position of the next.
+    /// The `lines` of a `CursorChunk`, and the position of the next.
     PartialBody(Bytes, CursorPosition),
     Count(usize),
     Info(DatabaseInfo),
@@ -240,6 +258,7 @@ pub enum Reply {
         transfer: TransferId,
         page_size: u32,
         page_count: u32,
+        state: ExportedState,
     },
     Import {
         transfer: TransferId,

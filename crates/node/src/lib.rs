@@ -40,6 +40,7 @@ pub use log_buckets::{
 pub use node::{Node, NodeServices};
 pub use pull::*;
 pub use recent_failures::DatabaseFailures;
+pub use routing::MAX_CURSOR_PAUSE;
 pub use status::{ClusterStatus, MemberHealth, MemberStatus};
 pub use timestamp::Timestamp;
 pub use token_keys::KeyFingerprint;

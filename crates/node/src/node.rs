@@ -10,13 +10,15 @@ use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
 use flotilla_store::{LogBuckets, Store, StoreBackends, TrafficClass};
+use futures::FutureExt;
+use futures::future::Either;
 use parking_lot::Mutex;
 
 use crate::backup::{ActiveArchive, Backup};
 use crate::execution::Executor;
 use crate::generation::renew_generation;
 use crate::ownership::{Balancer, Ownership};
-use crate::routing::{Router, ShardClaims};
+use crate::routing::{CursorRelays, Router, ShardClaims, is_cursor_operation};
 use crate::sql_health::EngineHealth;
 use crate::warnings::WarningMonitor;
 use crate::{NodeConfig, NodeError, Reply, Request};
@@ -52,6 +54,7 @@ pub struct Node {
     pub(crate) balancer: Arc<Balancer>,
     pub(crate) executor: Arc<Executor>,
     pub(crate) router: Arc<Router>,
+    pub(crate) cursor_relays: CursorRelays,
     pub(crate) warning_monitor: Mutex<WarningMonitor>,
     this: Weak<Self>,
 }
@@ -135,6 +138,7 @@ impl Node {
             balancer,
             executor,
             router,
+            cursor_relays: CursorRelays::default(),
             runtime: runtime.clone(),
             config,
             context,
@@ -166,7 +170,11 @@ impl Node {
         self: &Arc<Self>,
         request: Request,
     ) -> impl Future<Output = Result<Reply, NodeError>> {
-        self.router.execute_request(self, request)
+        match is_cursor_operation(&request.operation) {
+            // Boxed, so that it does not enlarge the future of each request.
+            true => Either::Left(self.execute_cursor_request(request).boxed()),
+            false => Either::Right(self.router.execute_request(self, request)),
+        }
     }
 
     pub(crate) fn get_arc(&self) -> Arc<Self> {
@@ -189,11 +197,14 @@ impl Node {
 
     /// Moves all shards to other nodes. The node still forwards requests afterwards.
     pub async fn drain(self: &Arc<Self>) {
+        self.engine.set_draining(true);
         self.cluster.begin_drain();
         self.context.page_store.retain_closed_layers();
         let node = self.clone();
         let drain = async move {
             node.balancer.drain_shards(&node).await;
+            // No request may wait for the move of a shard that has stayed.
+            node.engine.set_draining(false);
             // A takeover of the remaining shards needs their manifests.
             let repairs = node.shards.get_all().into_iter().map(|shard| {
                 // A task of its own, so that the timeout does not drop the snapshot.

@@ -1,14 +1,15 @@
 //! Fetches the rest of a cursor's response from the database's owner (journal/streaming-cursors.md).
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
+use axum::response::IntoResponse;
 use bytes::Bytes;
 use flotilla_engine::{CursorPosition, Endpoint, write_errors};
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, ErrorCode, Operation, Request};
-use flotilla_runtime::Pool;
+use flotilla_node::{Credential, ErrorCode, NodeError, Operation, Request};
+use flotilla_runtime::{CancellationToken, Pool};
 use futures::{StreamExt, stream};
 
 use crate::error::ApiError;
@@ -21,37 +22,77 @@ pub struct CursorReader {
     position: CursorPosition,
 }
 
+/// An extension of a cursor's response. Until the token is cancelled, its client may pause for `MAX_CURSOR_PAUSE`.
+#[derive(Clone)]
+pub struct CursorExpiry(pub CancellationToken);
+
 impl CursorReader {
     pub fn new(state: Arc<ServerState>, database: DatabaseName, position: CursorPosition) -> Self {
         Self { state, database, position }
     }
 
-    /// Returns the next lines, and the reader unless they are the last. After a failure, the last line is an entry
-    /// of the type `error`.
-    pub async fn read_lines(mut self, credential: &Credential) -> (Bytes, Option<Self>) {
+    /// Returns the next chunk, which may end inside a line, and the reader unless that is the last.
+    async fn read_chunk(
+        mut self,
+        credential: &Credential,
+    ) -> Result<(Bytes, Option<Self>), ApiError> {
         loop {
             let operation = Operation::FetchChunk(self.position);
             let request = Request::new(self.database.clone(), credential.clone(), operation);
-            match self.state.execute_sql(request).await {
-                Ok((lines, Some(position))) => {
-                    self.position = position;
-                    if !lines.is_empty() {
-                        return (lines, Some(self));
-                    }
-                }
-                Ok((lines, None)) => return (lines, None),
-                Err(error) => return (encode_error_entry(error), None),
+            let (lines, position) = self.state.execute_sql(request).await?;
+            let Some(position) = position else { return Ok((lines, None)) };
+            self.position = position;
+            if !lines.is_empty() {
+                return Ok((lines, Some(self)));
             }
         }
     }
 
-    /// Returns the body of an HTTP response that starts with `first_lines`.
-    pub fn into_body(self, first_lines: Bytes, credential: Credential) -> Body {
-        let later_lines = stream::unfold(Some(self), move |reader| {
+    /// Extends `chunks` until they end with a whole line, and returns the reader unless that is the last. After a
+    /// failure, the last line is an entry of the type `error`.
+    pub async fn complete_lines(
+        mut self,
+        chunks: &mut Vec<Bytes>,
+        credential: &Credential,
+    ) -> Option<Self> {
+        while !chunks.last().is_some_and(|chunk| chunk.ends_with(b"\n")) {
+            match self.read_chunk(credential).await {
+                Ok((chunk, reader)) => {
+                    chunks.push(chunk);
+                    self = reader?;
+                }
+                Err(error) => {
+                    // Only the first chunk can have whole lines before the incomplete one.
+                    chunks.truncate(1);
+                    chunks.iter_mut().for_each(|chunk| {
+                        chunk.truncate(memchr::memrchr(b'\n', chunk).map_or(0, |index| index + 1));
+                    });
+                    chunks.push(encode_error_entry(error));
+                    return None;
+                }
+            }
+        }
+        Some(self)
+    }
+
+    /// Returns an HTTP response that starts with `first_chunk`. A failure inside a line breaks its connection.
+    pub fn into_response(self, first_chunk: Bytes, credential: Credential) -> impl IntoResponse {
+        let expiry = self.state.node.watch_cursor_expiry(self.position).map(CursorExpiry);
+        let initial_state = (Some(self), first_chunk.ends_with(b"\n"));
+        let later_chunks = stream::try_unfold(initial_state, move |(reader, is_at_line_start)| {
             let credential = credential.clone();
-            async move { Some(reader?.read_lines(&credential).await) }
+            async move {
+                let Some(reader) = reader else { return Ok(None) };
+                let (chunk, reader) = match reader.read_chunk(&credential).await {
+                    Err(error) if is_at_line_start => (encode_error_entry(error), None),
+                    result => result.map_err(|error| error.0)?,
+                };
+                let is_at_line_start = chunk.ends_with(b"\n");
+                Ok::<_, NodeError>(Some((chunk, (reader, is_at_line_start))))
+            }
         });
-        Body::from_stream(stream::iter([first_lines]).chain(later_lines).map(Ok::<_, Infallible>))
+        let chunks = stream::iter([Ok(first_chunk)]).chain(later_chunks);
+        (expiry.map(Extension), Body::from_stream(chunks))
     }
 }
 

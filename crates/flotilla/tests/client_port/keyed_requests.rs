@@ -123,7 +123,6 @@ async fn repetition_gets_its_response_while_the_owner_lacks_the_version_of_a_pee
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a late duplicate invalidates the next baton")]
 async fn late_duplicate_at_a_new_owner_leaves_the_next_baton_valid() {
     let (cluster, client) = start_cluster(configure_cluster(1)).await;
     let baton = continue_stream(&client, &Value::Null, "SELECT 1").await;
@@ -136,10 +135,6 @@ async fn late_duplicate_at_a_new_owner_leaves_the_next_baton_valid() {
     get_baton_after_success(&send_keyed_request(&client, "key", &body).await.unwrap());
     let response =
         client.send_pipeline("app", &build_stream_request(&baton, "SELECT 3")).await.unwrap();
-    assert!(
-        !response.get_text().contains("BATON_REUSED"),
-        "known issue: a late duplicate invalidates the next baton"
-    );
     get_baton_after_success(&response);
 }
 

@@ -3,6 +3,7 @@
 mod admin;
 mod authorization;
 mod dev;
+mod drains;
 mod go_client;
 mod go_pool;
 mod hash_collisions;

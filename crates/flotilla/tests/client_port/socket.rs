@@ -6,8 +6,9 @@ use flotilla_testkit::{Client, WAIT_TIMEOUT};
 use futures::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{ClientRequestBuilder, Message};
-use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async};
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
 
 pub struct Socket {
     pub stream: WebSocketStream<MaybeTlsStream<TcpStream>>,
@@ -30,7 +31,9 @@ impl Socket {
     }
 
     pub async fn send_upgrade(request: ClientRequestBuilder, subprotocol: &str) -> Self {
-        let (stream, response) = connect_async(request).await.unwrap();
+        let config = WebSocketConfig::default().max_frame_size(None);
+        let (stream, response) =
+            connect_async_with_config(request, Some(config), false).await.unwrap();
         assert_eq!(response.headers()["sec-websocket-protocol"], subprotocol);
         Self { stream, next_request_id: 0, early_responses: HashMap::new() }
     }

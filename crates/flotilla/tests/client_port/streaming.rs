@@ -18,18 +18,35 @@ fn build_batch(row_count: u64) -> Value {
 }
 
 async fn open_cursor(client: &Client, token: &str, row_count: u64) -> reqwest::Response {
+    send_cursor_request(client, token, &build_batch(row_count)).await
+}
+
+pub async fn send_cursor_request(client: &Client, token: &str, batch: &Value) -> reqwest::Response {
     let request = reqwest::Client::new().post(format!("{}/db/app/v3/cursor", client.get_url()));
-    let body = json!({"batch": build_batch(row_count)}).to_string();
+    let body = json!({"batch": batch}).to_string();
     let response = request.bearer_auth(token).timeout(WAIT_TIMEOUT).body(body).send().await;
     response.unwrap().error_for_status().unwrap()
 }
 
-fn parse_lines(lines: &[u8]) -> Vec<Value> {
+/// Fetches the entries of the socket's cursor 1.
+pub async fn fetch_all_entries(socket: &mut Socket) -> Vec<Value> {
+    let mut entries = Vec::new();
+    loop {
+        let fetch = json!({"type": "fetch_cursor", "cursor_id": 1, "max_count": 300});
+        let mut response = socket.call(fetch).await.unwrap();
+        entries.append(response["entries"].as_array_mut().unwrap());
+        if response["done"] == true {
+            return entries;
+        }
+    }
+}
+
+pub fn parse_lines(lines: &[u8]) -> Vec<Value> {
     serde_json::Deserializer::from_slice(lines).into_iter().map(Result::unwrap).collect()
 }
 
 /// Checks that the rows count from 1. Returns their number, and the error code or the type of the last entry.
-fn summarize_entries(entries: &[Value]) -> (u64, &str) {
+pub fn summarize_entries(entries: &[Value]) -> (u64, &str) {
     let values = entries.iter().filter_map(|entry| entry["row"][0]["value"].as_str());
     let values: Vec<u64> = values.map(|value| value.parse().unwrap()).collect();
     assert!(values.iter().copied().eq(1..=values.len() as u64));
@@ -58,15 +75,7 @@ async fn large_result_arrives_whole_through_each_node_and_interface() {
         let (mut socket, batch) = (Socket::open(&client, &token).await, build_batch(ROW_COUNT));
         let open = json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 1, "batch": batch});
         socket.call(open).await.unwrap();
-        let mut entries = Vec::new();
-        loop {
-            let fetch = json!({"type": "fetch_cursor", "cursor_id": 1, "max_count": 300});
-            let mut response = socket.call(fetch).await.unwrap();
-            entries.append(response["entries"].as_array_mut().unwrap());
-            if response["done"] == true {
-                break;
-            }
-        }
+        let entries = fetch_all_entries(&mut socket).await;
         assert_eq!(summarize_entries(&entries), (ROW_COUNT, "step_end"));
     }
     wait_until_cursors_are_closed(&cluster).await;
@@ -111,7 +120,6 @@ async fn result_that_is_cut_ends_in_an_error() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a row's JSON has the limit of a response")]
 async fn cursor_returns_a_row_within_the_size_limit() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let body = json!({"batch": {"steps": [{"stmt": {"sql": "SELECT 1, zeroblob(26000000)"}}]}});
@@ -119,11 +127,40 @@ async fn cursor_returns_a_row_within_the_size_limit() {
     let response = request.bearer_auth(ADMIN_TOKEN).body(body.to_string()).send().await.unwrap();
     let entries = parse_lines(&response.bytes().await.unwrap());
     let summary = summarize_entries(&entries);
-    assert_eq!(summary, (1, "step_end"), "known issue: a row's JSON has the limit of a response");
+    assert_eq!(summary, (1, "step_end"));
+}
+
+/// JSON takes six bytes for a control character.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_whose_json_exceeds_a_response_arrive_through_another_node_and_each_interface() {
+    let (cluster, _) = start_cluster(configure_cluster(2)).await;
+    cluster.wait_until_settled().await.unwrap();
+    let client = cluster.get_client(1 - cluster.find_owner("app", 0).await.unwrap().index);
+    let build_texts = |lengths: &[usize]| {
+        let sql = format!(
+            "SELECT key + 1, printf('%.*c', value, char(1)) FROM json_each('{}')",
+            json!(lengths)
+        );
+        json!({"steps": [{"stmt": {"sql": sql}}]})
+    };
+    let check_entries = |entries: Vec<Value>, lengths: &[usize]| {
+        assert_eq!(summarize_entries(&entries), (lengths.len() as u64, "step_end"));
+        let texts = entries.iter().filter_map(|entry| entry["row"][1]["value"].as_str());
+        assert!(texts.map(str::len).eq(lengths.iter().copied()));
+    };
+    let lengths = [1, 25_000_000, 25_000_000, 1];
+    let response = send_cursor_request(&client, ADMIN_TOKEN, &build_texts(&lengths)).await;
+    check_entries(parse_lines(&response.bytes().await.unwrap()), &lengths);
+
+    let (mut socket, lengths) =
+        (Socket::open(&client, ADMIN_TOKEN).await, [6_000_000, 1, 6_000_000]);
+    let batch = build_texts(&lengths);
+    let open = json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 1, "batch": batch});
+    socket.call(open).await.unwrap();
+    check_entries(fetch_all_entries(&mut socket).await, &lengths);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: socket buffers hide a slow reader")]
 async fn steady_slow_reader_gets_all_rows() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let body = json!({"batch": build_batch(ROW_COUNT)}).to_string();
@@ -135,7 +172,7 @@ async fn steady_slow_reader_gets_all_rows() {
     let address = client.get_url().trim_start_matches("http://");
     let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
     stream.write_all(request.as_bytes()).await.unwrap();
-    // 5 KB a second, for longer than the pause of 60 s that ends a cursor.
+    // 5 KB a second, for longer than the pause of 60 s that ends an export.
     for _ in 0..75 {
         stream.read_exact(&mut [0; 5000]).await.unwrap();
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
@@ -143,7 +180,7 @@ async fn steady_slow_reader_gets_all_rows() {
     let mut remainder = String::new();
     let result = stream.read_to_string(&mut remainder).await;
     let is_complete = result.is_ok() && remainder.contains("step_end");
-    assert!(is_complete, "known issue: socket buffers hide a slow reader");
+    assert!(is_complete);
 }
 
 /// The end of its connection would look like the end of the rows.

@@ -43,10 +43,13 @@ impl Execution {
         let is_exempt = match &result {
             Ok(Reply::Pull(PullReply::EndOfPull { .. })) => true,
             // `execute_sql` knows from the outcome whether a commit's record has served, or nothing is shown.
-            // `fetch_chunk` has its own rule. A key of a replaced owner's database only causes a refusal.
+            // Cursors have their own rule. A key of a replaced owner's database only causes a refusal.
             Ok(_) => matches!(
                 self.request.operation,
-                Operation::Sql(_) | Operation::FetchChunk(_) | Operation::CreateRedirectKey
+                Operation::Sql(_)
+                    | Operation::FetchChunk(_)
+                    | Operation::RenewCursor(_)
+                    | Operation::CreateRedirectKey
             ),
             Err(Failure::Refused(error)) => is_independent_of_ownership(error.code),
             Err(Failure::Moved) => true,

@@ -105,7 +105,7 @@ impl Execution {
             && let Ok(pin) = self.shard.pin_version(name, id, VersionChoice::Durable)
             && pin.transaction_id == database.version.transaction_id
         {
-            return self.add_export(Content::Export(pin)).await;
+            return self.add_export(Content::Export(pin), HistoryPoint::Time(time.0), time).await;
         }
         self.begin_earlier_export(id, HistoryPoint::Time(time.0), time).await
     }
@@ -139,6 +139,16 @@ impl Execution {
         point: HistoryPoint,
         time: Timestamp,
     ) -> Result<Reply, Failure> {
+        let content = self.rebuild_export(id, point, time).await?;
+        self.add_export(content, point, time).await
+    }
+
+    pub(super) async fn rebuild_export(
+        &mut self,
+        id: DatabaseId,
+        point: HistoryPoint,
+        time: Timestamp,
+    ) -> Result<Content, Failure> {
         let (shard, name) = (self.shard.clone(), self.request.database.clone());
         let result = self
             .run_history_read(async move { shard.rebuild_version(&name, id, point).await })
@@ -146,8 +156,7 @@ impl Execution {
         if result.is_err() {
             self.check_expiry(time)?;
         }
-        let version = self.check_history_result(result).await?;
-        self.add_export(Content::EarlierExport(version, time)).await
+        Ok(Content::EarlierExport(self.check_history_result(result).await?, time))
     }
 
     /// Call it if an object of the state at `time` is unreadable. That is no damage once the state has expired.

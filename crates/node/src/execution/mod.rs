@@ -286,6 +286,7 @@ impl Execution {
                 self.create_empty_database(max_size_bytes, restrictions).await
             }
             Operation::FetchChunk(position) => self.fetch_chunk(position).await,
+            Operation::RenewCursor(position) => self.renew_cursor(position).await,
             Operation::CloseCursor(position) => self.close_cursor(position).await,
             Operation::CheckCursorAccess => self.check_cursor_access().await.map(|_| Reply::Done),
             Operation::Delete => self.delete_database().await,
@@ -302,6 +303,7 @@ impl Execution {
             }
             Operation::Cancel { statement_id } => self.cancel_statements(statement_id).await,
             Operation::BeginExport => self.begin_export().await,
+            Operation::ResumeExport(state) => self.resume_export(state).await,
             Operation::ReadExport { transfer, region } => {
                 self.executor.context.log.request_confirmation();
                 self.read_export(transfer, region).await
@@ -333,11 +335,13 @@ fn is_allowed(request: &Request) -> bool {
             request.operation,
             Sql(_)
                 | FetchChunk(_)
+                | RenewCursor(_)
                 | CheckCursorAccess
                 | CreateRedirectKey
                 | Describe
                 | DescribeWithUsage
                 | BeginExport
+                | ResumeExport(_)
                 | ReadExport { .. }
                 | CheckExport { .. }
                 | EndTransfer { .. }

@@ -4,20 +4,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_engine::Access;
 use flotilla_format::{
     DatabaseName, Epoch, IncarnationId, LayerBuilder, REGION_BYTES, is_valid_page_size,
 };
 use flotilla_pages::{Layer, PageError, Version};
 use flotilla_runtime::Pool;
 use flotilla_shard::{
-    EarlierVersion, NewDatabase, PageList, ShardError, VersionChoice, VersionPin,
+    EarlierVersion, HistoryPoint, NewDatabase, PageList, ShardError, VersionChoice, VersionPin,
 };
 use parking_lot::Mutex;
 
 use super::Execution;
 use super::admin::validate_size_limit;
 use crate::errors::{Failure, report_bad_request};
-use crate::{Credential, ErrorCode, MAX_SIZE_BYTES_RANGE, NodeError, Reply, Timestamp, TransferId};
+use crate::{
+    Credential, ErrorCode, ExportedState, MAX_SIZE_BYTES_RANGE, NodeError, Reply, Timestamp,
+    TransferId,
+};
 
 const MAX_TRANSFER_COUNT: usize = 256;
 const MAX_TOKEN_TRANSFERS_PER_DATABASE: usize = 8;
@@ -70,8 +74,11 @@ pub(super) fn report_lost_transfer() -> Failure {
 impl Execution {
     pub(super) async fn begin_export(&self) -> Result<Reply, Failure> {
         let id = self.open_database().await?.metadata.id;
-        let pin = self.shard.pin_version(&self.request.database, id, VersionChoice::Durable);
-        let pin = self.check(pin).await?;
+        let pin = self.shard.pin_version(&self.request.database, id, VersionChoice::Logged);
+        let (pin, time) = (self.check(pin).await?, self.executor.context.get_unix_time_ms());
+        let durability =
+            self.shard.wait_for_transaction(&self.request.database, id, pin.transaction_id);
+        self.wait_unless_abandoned(durability).await?.map_err(|_| Failure::Moved)?;
         // The token is checked after the pin, so the version precedes its expiry and its revocation.
         self.check_token_expiry()?;
         let metadata = self.open_database().await?.metadata;
@@ -79,15 +86,55 @@ impl Execution {
             return Err(Failure::Moved);
         }
         self.admit_export(&metadata)?;
-        self.add_export(Content::Export(pin)).await
+        let point = HistoryPoint::Record(pin.last_sequence + 1);
+        self.add_export(Content::Export(pin), point, Timestamp(time)).await
     }
 
-    pub(super) async fn add_export(&self, content: Content) -> Result<Reply, Failure> {
+    pub(super) async fn resume_export(&mut self, state: ExportedState) -> Result<Reply, Failure> {
+        let ExportedState { epoch, database_id: id, transaction_id, time_ms, end_sequence } = state;
+        // This owner has ended the transfer to free its memory, which a version from the history would take again.
+        if epoch == self.shard.epoch {
+            return Err(report_lost_transfer());
+        }
+        if !matches!(self.request.credential, Credential::Admin) {
+            self.check_blocks(&self.open_database().await?.metadata, Access::ReadOnly)?;
+        }
+        let time = Timestamp(time_ms);
+        let point = end_sequence.map_or(HistoryPoint::Time(time_ms), HistoryPoint::Record);
+        let content =
+            match self.shard.pin_version(&self.request.database, id, VersionChoice::Durable) {
+                Ok(pin) if pin.transaction_id == transaction_id => Content::Export(pin),
+                Err(ShardError::Stopped) => return Err(Failure::Moved),
+                _ if self.check_expiry(time).is_err() => return Err(report_lost_transfer()),
+                _ => self.rebuild_export(id, point, time).await?,
+            };
+        let version = content.get_version().ok_or(Failure::Moved)?;
+        if (version.database_id, version.transaction_id) != (id, transaction_id) {
+            return Err(report_lost_transfer());
+        }
+        self.add_export(content, point, time).await
+    }
+
+    /// `content` is the state at `point`, whose time is `time`.
+    pub(super) async fn add_export(
+        &self,
+        content: Content,
+        point: HistoryPoint,
+        time: Timestamp,
+    ) -> Result<Reply, Failure> {
         // A transfer whose id nobody gets would keep its slot until it expires.
         self.confirm_ownership().await?;
         // A move may have revoked the pin meanwhile. No transfer has begun, so the next owner can begin it.
-        let Version { page_size, page_count, .. } = *content.get_version().ok_or(Failure::Moved)?;
-        Ok(Reply::Export { transfer: self.add_transfer(content)?, page_size, page_count })
+        let Version { database_id, transaction_id, page_size, page_count, .. } =
+            *content.get_version().ok_or(Failure::Moved)?;
+        let end_sequence = match point {
+            HistoryPoint::Record(sequence) => Some(sequence),
+            HistoryPoint::Time(_) => None,
+        };
+        let epoch = self.shard.epoch;
+        let state =
+            ExportedState { epoch, database_id, transaction_id, time_ms: time.0, end_sequence };
+        Ok(Reply::Export { transfer: self.add_transfer(content)?, page_size, page_count, state })
     }
 
     pub(super) async fn read_export(

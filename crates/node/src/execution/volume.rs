@@ -118,6 +118,10 @@ impl Volume for ShardVolume {
         is_allowed.then_some(metadata.settings.max_size_bytes).ok_or(VolumeError::Closed)
     }
 
+    fn is_stopping(&self) -> bool {
+        self.shard.activity.is_stopping()
+    }
+
     fn admit_statement(&self) -> Result<(), String> {
         self.rate_charge.as_ref().map_or(Ok(()), |charge| charge.admit_request(&self.name))
     }

@@ -31,14 +31,15 @@ impl Balancer {
                 self.runtime.sleep(RETRY_DELAY).await;
             }
         };
-        let deadline = self.runtime.run_with_timeout(MAX_DRAIN_TIME, self.wait_for_drain_stall());
+        let deadline =
+            self.runtime.run_with_timeout(MAX_DRAIN_TIME, self.wait_for_drain_stall(mover));
         if let Either::Right(_) = select(pin!(drain), pin!(deadline)).await {
             let shard_count = self.list_shard_loads().len();
             tracing::warn!(shard_count, "leaving the remaining shards to a takeover");
         }
     }
 
-    async fn wait_for_drain_stall(&self) {
+    async fn wait_for_drain_stall(&self, mover: &impl ShardMover) {
         let (mut shard_count, mut progress_time) = (self.list_shard_loads().len(), None);
         while progress_time
             .is_none_or(|time| self.runtime.get_elapsed_time(time) < MAX_DRAIN_STALL_TIME)
@@ -46,6 +47,9 @@ impl Balancer {
             self.runtime.sleep(RETRY_DELAY).await;
             if std::mem::replace(&mut shard_count, self.list_shard_loads().len()) > shard_count {
                 progress_time = Some(self.runtime.get_monotonic_time());
+            } else if mover.has_open_cursor() {
+                // Its shard waits for it.
+                progress_time = progress_time.map(|_| self.runtime.get_monotonic_time());
             }
         }
     }

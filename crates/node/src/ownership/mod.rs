@@ -62,6 +62,8 @@ pub(crate) trait ShardMover: Sync {
     /// Returns the shards that are being claimed or released.
     fn list_transitions(&self) -> BTreeSet<ShardId>;
 
+    fn has_open_cursor(&self) -> bool;
+
     /// See `Node::move_shards`.
     fn move_shards(
         &self,
@@ -73,6 +75,10 @@ pub(crate) trait ShardMover: Sync {
 impl ShardMover for Arc<Node> {
     fn list_transitions(&self) -> BTreeSet<ShardId> {
         self.ownership.transitions.lock().clone()
+    }
+
+    fn has_open_cursor(&self) -> bool {
+        self.engine.get_cursor_count() > 0
     }
 
     async fn move_shards(

@@ -31,6 +31,7 @@ const SUSPENSION_LOG_LATENCIES: u32 = 10;
 const SUSPENSION_TIME_RANGE: Range<Duration> =
     Duration::from_millis(50)..Duration::from_millis(200);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const CURSOR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MoveReason {
@@ -53,6 +54,16 @@ impl MoveReason {
             Self::Overload => 5000,
             Self::Relief | Self::Drain => 1000,
             Self::Shed => 0,
+        })
+    }
+
+    /// Returns how long a move lets the nodes of readers fetch the rest of the shard's cursors.
+    fn get_cursor_timeout(self) -> Duration {
+        Duration::from_millis(match self {
+            // These moves leave a shard with a cursor where it is.
+            Self::Balance | Self::Relief | Self::Overload => 0,
+            Self::Drain => 10_000,
+            Self::Shed => 1000,
         })
     }
 
@@ -90,6 +101,7 @@ impl Node {
                         let result = node.runtime.run_with_timeout(timeout, warming).await;
                         (result.flatten().is_some() || !reason.needs_warm_target()).then_some(())?;
                     }
+                    node.wait_for_cursors(&shard, reason.get_cursor_timeout()).await;
                     if !node.ownership.transitions.lock().insert(id) {
                         return None;
                     }
@@ -106,6 +118,16 @@ impl Node {
             if reason == MoveReason::Balance { MAX_CONCURRENT_STOPS } else { usize::MAX };
         let results: Vec<_> = stream::iter(moves).buffer_unordered(concurrency).collect().await;
         results.into_iter().flatten().collect()
+    }
+
+    /// The shard serves all requests meanwhile.
+    async fn wait_for_cursors(&self, shard: &Shard, timeout: Duration) {
+        let start_time = self.runtime.get_monotonic_time();
+        while self.runtime.get_elapsed_time(start_time) < timeout
+            && self.engine.has_open_cursor(&list_volumes(shard))
+        {
+            self.runtime.sleep(CURSOR_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns `None` if the shard stays.
@@ -142,7 +164,7 @@ impl Node {
         let mut retry_delay = suspension_time;
         let (_permit, pause_start_time) = loop {
             // On a slow link, waiting for a turn would cost a log upload each time.
-            let permit = match reason {
+            let mut permit = match reason {
                 MoveReason::Shed => None,
                 _ => Some(self.ownership.stop_permits.0.acquire().await),
             };
@@ -158,7 +180,18 @@ impl Node {
                 true => deadline.max(start_time + end.min(timeout)),
                 false => start_time + suspension_time,
             };
-            if self.stop_between_transactions(&shard, end_time, reason, may_abort).await {
+            let stop = self.stop_between_transactions(&shard, end_time, reason, may_abort);
+            let mut stop = pin!(stop);
+            let has_stopped =
+                match runtime.run_with_timeout(end_time - start_time + end, &mut stop).await {
+                    Some(has_stopped) => has_stopped,
+                    None => {
+                        // It waits for a late transaction, which must not delay the other shards.
+                        permit = None;
+                        stop.await
+                    }
+                };
+            if has_stopped {
                 break (permit, start_time);
             } else if is_last_attempt {
                 return None;
@@ -229,12 +262,12 @@ impl Node {
         }
     }
 
-    /// Suspends new requests until all transactions have ended, or until `deadline`. Returns whether it has
-    /// stopped the shard.
+    /// Suspends new requests until all transactions have ended, or until `deadline`. If it `may_abort` them, those that
+    /// have begun during a drain first get their whole timeout. Returns whether it has stopped the shard.
     async fn stop_between_transactions(
         &self,
         shard: &Shard,
-        deadline: Duration,
+        mut deadline: Duration,
         reason: MoveReason,
         may_abort: bool,
     ) -> bool {
@@ -243,14 +276,29 @@ impl Node {
             return false;
         }
         let _suspension = shard.activity.suspend_requests();
+        if may_abort {
+            shard.activity.announce_stop();
+        }
+        let late_deadline = self.runtime.get_monotonic_time() + reason.get_step_timeout();
+        let has_late_transaction = || {
+            may_abort
+                && self.runtime.get_monotonic_time() < late_deadline
+                && list_volumes(shard).iter().any(|id| self.engine.has_late_transaction(*id))
+        };
         // Requests that wait for the budget or the processor would keep every busy shard on the node that needs relief.
         let has_request =
             || match reason == MoveReason::Overload || self.context.is_write_budget_short() {
                 true => shard.activity.has_running_continuation(),
                 false => shard.activity.has_running_request(),
             };
-        while self.runtime.get_monotonic_time() < deadline {
-            if !has_request() {
+        loop {
+            if has_late_transaction() {
+                // Its COMMIT needs time to become durable, and to be counted.
+                let end_time = self.runtime.get_monotonic_time() + SUSPENSION_TIME_RANGE.end;
+                deadline = deadline.max(end_time.min(late_deadline));
+            } else if self.runtime.get_monotonic_time() >= deadline {
+                return shard.stop_if(|| may_abort);
+            } else if !has_request() {
                 let volumes = list_volumes(shard);
                 // In this order, since a transaction ends while its last request still runs.
                 let is_idle = || {
@@ -263,7 +311,6 @@ impl Node {
             }
             self.runtime.sleep(IDLE_POLL_INTERVAL).await;
         }
-        shard.stop_if(|| may_abort)
     }
 
     /// Returns the route of the stopped shard, once its manifest has another owner or none.

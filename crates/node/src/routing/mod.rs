@@ -3,6 +3,7 @@
 //! No client retries, so a request waits while its shard has no owner. Repeating a forwarded request
 //! is safe, because the owner logs a receipt with each change: see `execution::duplicates`.
 
+mod cursor_relays;
 mod destination;
 mod forwarded_bodies;
 mod open_requests;
@@ -18,6 +19,8 @@ use flotilla_format::{DatabaseName, IncarnationId, ShardId};
 use flotilla_runtime::{Pool, Runtime, get_memory_pressure};
 use flotilla_shard::{MAX_KEPT_RESPONSE_BYTES, OwnedShards, Shard};
 
+pub use self::cursor_relays::MAX_CURSOR_PAUSE;
+pub(crate) use self::cursor_relays::{CursorRelays, is_cursor_operation};
 use self::destination::{Destination, DestinationKey, Destinations};
 use self::forwarded_bodies::ForwardedBodies;
 use self::open_requests::{OpenRequest, OpenRequests};

@@ -150,6 +150,7 @@ impl<H: Fn(Request) -> F, F: Future<Output = Response>> HttpService<'_, H> {
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             // The next request cannot be found behind an unread body, so the connection must end.
             let has_unread_body = status.has_unread_body.load(Relaxed);
+            *status.cursor_expiry.lock() = response.extensions_mut().remove();
             status.set_phase(match response.body().size_hint().exact().is_none() {
                 _ if has_unread_body => Phase::Refused,
                 true => Phase::Streaming,

@@ -11,11 +11,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_node::MAX_CURSOR_PAUSE;
 use flotilla_runtime::is_memory_exhausted;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::cursor::CursorExpiry;
 use crate::limits::{
     CHUNK_BYTES, IDLE_TIMEOUT, LINGER_TIMEOUT, SOCKET_TIMEOUT, STREAMING_TIMEOUT,
     get_transfer_timeout,
@@ -51,6 +53,8 @@ pub struct SocketStatus {
     /// The plaintext that reads have returned since hyper took the socket.
     pub read_bytes: AtomicUsize,
     has_unflushed_output: AtomicBool,
+    /// That of the response in `Phase::Streaming`.
+    pub cursor_expiry: Mutex<Option<CursorExpiry>>,
 }
 
 impl SocketStatus {
@@ -130,6 +134,12 @@ impl<S> ClientSocket<S> {
         let mut deadline = blocked_time + get_transfer_timeout(self.unflushed_bytes);
         if *self.status.phase.lock() == Phase::Streaming {
             deadline += STREAMING_TIMEOUT - SOCKET_TIMEOUT;
+            let expiry = self.status.cursor_expiry.lock();
+            if expiry.as_ref().is_some_and(|expiry| !expiry.0.is_cancelled()) {
+                // The timer wakes the writer, which checks the token again.
+                deadline =
+                    (Instant::now() + STREAMING_TIMEOUT).min(blocked_time + MAX_CURSOR_PAUSE);
+            }
         }
         self.write_timer.poll_timeout(context, deadline)
     }
@@ -305,6 +315,24 @@ mod tests {
             [(Phase::Idle, SOCKET_TIMEOUT), (Phase::Streaming, STREAMING_TIMEOUT)]
         {
             let ((mut socket, _client), start_time) = (connect_socket(phase, 4096), Instant::now());
+            socket.write_all(&[0; 8192]).await.unwrap_err();
+            assert_eq!(start_time.elapsed().as_secs(), expected.as_secs());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reader_of_a_cursor_may_pause_until_the_cursor_expires() {
+        for (expiry_time, expected) in [
+            (2 * MAX_CURSOR_PAUSE, MAX_CURSOR_PAUSE),
+            (STREAMING_TIMEOUT * 5 / 2, STREAMING_TIMEOUT * 3),
+        ] {
+            let (mut socket, _client) = connect_socket(Phase::Streaming, 4096);
+            let (expiry, start_time) = (CursorExpiry(Default::default()), Instant::now());
+            *socket.status.cursor_expiry.lock() = Some(expiry.clone());
+            tokio::spawn(async move {
+                sleep(expiry_time).await;
+                expiry.0.cancel();
+            });
             socket.write_all(&[0; 8192]).await.unwrap_err();
             assert_eq!(start_time.elapsed().as_secs(), expected.as_secs());
         }

@@ -280,7 +280,7 @@ async fn execute_request(
     let headers = (get_content_type(endpoint), get_owner_header(state, database));
     if let Some(position) = next_position {
         let reader = CursorReader::new(state.clone(), database.clone(), position);
-        return Ok((headers, reader.into_body(response, credential)).into_response());
+        return Ok((headers, reader.into_response(response, credential)).into_response());
     }
     if let SqlRoute::Stream(_) = route {
         return Ok((headers, response).into_response());

@@ -23,14 +23,14 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    /// `lines` has one entry on each line. JSON strings contain no line feed, so they are not parsed.
-    pub fn from_lines(lines: &[u8]) -> Self {
-        let (mut entries, mut entry_lengths) = (lines.to_vec(), VecDeque::new());
+    /// Together, `chunks` have one entry on each line. JSON strings contain no line feed, so they are not parsed.
+    pub fn from_lines(chunks: &[Bytes]) -> Self {
+        let (mut entries, mut entry_lengths) = (chunks.concat(), VecDeque::new());
         let mut start = 0;
-        for index in memchr::memchr_iter(b'\n', lines) {
-            entries[index] = b',';
-            entry_lengths.push_back((index + 1 - start) as u32);
-            start = index + 1;
+        while let Some(index) = memchr::memchr(b'\n', &entries[start..]) {
+            entries[start + index] = b',';
+            entry_lengths.push_back(index as u32 + 1);
+            start += index + 1;
         }
         let open_time = Some(Instant::now());
         Self { entries: entries.into(), entry_lengths, fetched_bytes: 0, open_time, reader: None }

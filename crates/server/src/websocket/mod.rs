@@ -140,7 +140,8 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
     let run_streams = stream_receiver
         .for_each_concurrent(None, |(stream, commands)| stream.run_commands(commands));
     let write_responses = async {
-        outbox_receiver.write_frames(&mut output).await.inspect_err(|_| {
+        let has_transaction = || *context.idle_transaction_count.borrow() > 0;
+        outbox_receiver.write_frames(&mut output, has_transaction).await.inspect_err(|_| {
             context.is_abandoned.store(true, Ordering::Relaxed);
             stop_reading.cancel();
         })

@@ -34,7 +34,7 @@ pub struct Outbox {
     sender: mpsc::UnboundedSender<OutgoingFrame>,
     permits: Arc<Semaphore>,
     unreserved_permits: Arc<Semaphore>,
-    /// Whether a message is unanswered.
+    /// Whether a message is unanswered, or a transaction is open.
     pub is_busy: watch::Sender<bool>,
 }
 
@@ -126,8 +126,12 @@ impl Responder {
 }
 
 impl OutboxReceiver {
-    /// Writes frames until the outbox and all its slots are dropped.
-    pub async fn write_frames(mut self, output: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    /// Writes frames until the outbox and all its slots are dropped. The socket stays busy while it `has_transaction`.
+    pub async fn write_frames(
+        mut self,
+        output: &mut (impl AsyncWrite + Unpin),
+        has_transaction: impl Fn() -> bool,
+    ) -> io::Result<()> {
         while let Some(frame) = self.frames.recv().await {
             let JsonText { prefix, middle, suffix } = &frame.payload;
             write_frame(output, frame.opcode, &[prefix.as_bytes(), middle, suffix.as_bytes()])
@@ -135,7 +139,8 @@ impl OutboxReceiver {
             if self.frames.is_empty() {
                 output.flush().await?;
                 drop(frame);
-                self.is_busy.send_replace(self.permits.available_permits() < MAX_PENDING_COUNT);
+                let has_request = self.permits.available_permits() < MAX_PENDING_COUNT;
+                self.is_busy.send_replace(has_request || has_transaction());
             }
         }
         Ok(())

@@ -232,7 +232,7 @@ impl Stream {
         if !is_cursor {
             return Ok(result.into());
         }
-        self.load_entries(result, reader).await?;
+        self.load_entries(vec![result], reader).await?;
         self.checked_token = check_time.map(|time| (token.clone(), time));
         Ok(JsonText::from_type("open_cursor"))
     }
@@ -251,7 +251,7 @@ impl Stream {
         work: Box<SqlWork>,
         token: &str,
         closes_stream: bool,
-    ) -> Result<(Result<Bytes, ErrorJson>, Option<CursorReader>), ApiError> {
+    ) -> Result<(Result<Bytes, ErrorJson>, Option<(CursorReader, Credential)>), ApiError> {
         let SocketContext { state, database, .. } = &*self.context;
         let credential = state.authenticate(token, database)?;
         let (result_index, stored_bytes) = (work.stored_sql.len(), work.get_stored_bytes());
@@ -269,8 +269,9 @@ impl Stream {
         let body = state.process_bytes(byte_count, encode).await;
         let endpoint = if is_cursor { Endpoint::Cursor } else { Endpoint::Pipeline };
         let (body, position) = self.execute_request(credential.clone(), endpoint, body).await?;
-        let reader =
-            position.map(|position| CursorReader::new(state.clone(), database.clone(), position));
+        let reader = position.map(|position| {
+            (CursorReader::new(state.clone(), database.clone(), position), credential.clone())
+        });
         let byte_count = body.len();
         let decode = move || match is_cursor {
             true => (decode_cursor(&body), find_interruption(&body)),
@@ -297,13 +298,19 @@ impl Stream {
         self.context.state.execute_sql(Request { body, ..request }).await
     }
 
+    /// Reads on until `chunks` end with a whole line, and makes them the cursor's entries.
     async fn load_entries(
         &mut self,
-        lines: Bytes,
-        reader: Option<CursorReader>,
+        mut chunks: Vec<Bytes>,
+        reader: Option<(CursorReader, Credential)>,
     ) -> Result<(), ApiError> {
         let SocketContext { state, database, .. } = &*self.context;
-        let mut cursor = state.process_bytes(lines.len(), move || Cursor::from_lines(&lines)).await;
+        let reader = match reader {
+            Some((reader, credential)) => reader.complete_lines(&mut chunks, &credential).await,
+            None => None,
+        };
+        let byte_count = chunks.iter().map(Bytes::len).sum();
+        let mut cursor = state.process_bytes(byte_count, move || Cursor::from_lines(&chunks)).await;
         cursor.entries = state.budget.hold_response(database, cursor.entries)?;
         cursor.reader = reader;
         self.cursor = Some(cursor);
@@ -332,8 +339,7 @@ impl Stream {
             self.cursor.take_if(|cursor| cursor.entries.is_empty() && cursor.reader.is_some())
             && let Some(reader) = cursor.reader
         {
-            let (lines, reader) = reader.read_lines(&credential).await;
-            self.load_entries(lines, reader).await?;
+            self.load_entries(Vec::new(), Some((reader, credential))).await?;
         }
         if self.has_cursor_timed_out {
             let message =

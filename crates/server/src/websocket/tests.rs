@@ -157,7 +157,7 @@ proptest! {
         let lines: String = expected.iter().map(|entry| format!("{entry}\n")).collect();
         let outcome = decode_cursor(&format!("{{\"baton\":\"a\"}}\n{lines}").into()).unwrap();
         prop_assert_eq!(outcome.baton.unwrap().get().to_owned(), "\"a\"");
-        let mut cursor = Cursor::from_lines(&outcome.result.ok().unwrap());
+        let mut cursor = Cursor::from_lines(&[outcome.result.ok().unwrap()]);
         for chunk in expected.chunks(max_count as usize).chain([&[][..]]) {
             let is_done = chunk.is_empty() || chunk.last() == expected.last();
             let message = parse_text(encode_response(5, Ok(cursor.fetch_entries(max_count))));

@@ -36,14 +36,33 @@ pub(crate) enum AbortMark {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Baton {
     pub stream_id: StreamId,
-    /// Changes with every response, so that a baton runs one request.
-    pub nonce: [u8; 8],
+    pub nonce: Nonce,
     pub has_transaction: bool,
     pub has_temporary_objects: bool,
     pub session: Session,
 }
 
 pub(crate) type StreamId = [u8; 16];
+
+/// Changes with every response, so that a baton runs one request. It has a counter of the stream's requests, which
+/// starts at a random value, and then four random bytes.
+pub(crate) type Nonce = [u8; 8];
+
+fn get_counter(nonce: Nonce) -> u32 {
+    u32::from_le_bytes(*nonce.first_chunk().expect("the nonce is longer"))
+}
+
+pub(crate) fn generate_nonce(runtime: &Runtime, previous_nonce: Option<Nonce>) -> Nonce {
+    let mut nonce = runtime.generate_random_u64().to_le_bytes();
+    if let Some(previous_nonce) = previous_nonce {
+        nonce[..4].copy_from_slice(&get_counter(previous_nonce).wrapping_add(1).to_le_bytes());
+    }
+    nonce
+}
+
+pub(crate) fn is_later_nonce(nonce: Nonce, other_nonce: Nonce) -> bool {
+    get_counter(nonce).wrapping_sub(get_counter(other_nonce)).cast_signed() > 0
+}
 
 pub(crate) fn generate_stream_id(runtime: &Runtime) -> StreamId {
     let generate_half = || u128::from(runtime.generate_random_u64());

@@ -16,7 +16,7 @@ use crate::{Engine, ErrorCode, SqlError, VolumeId};
 /// Each has a thread, a connection and a few chunks. As many may be closed, and wait for the ends of their jobs.
 const MAX_CURSOR_COUNT: usize = 128;
 const MAX_CURSORS_PER_DATABASE: usize = 16;
-/// A cursor is closed if no chunk is requested for this long.
+/// A cursor is closed if it is neither fetched nor renewed for this long, or is not fetched and another needs its slot.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A fetch returns an empty chunk after this time, so that a slow statement does not time out its request.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,7 +28,13 @@ pub struct CursorPosition {
     chunk_index: u64,
 }
 
-/// Whole lines of a cursor's response.
+impl CursorPosition {
+    pub fn get_cursor_id(self) -> u64 {
+        self.cursor_id
+    }
+}
+
+/// Whole lines of a cursor's response, or a part of a line that exceeds the limit on a response.
 pub struct CursorChunk {
     pub lines: Bytes,
     /// `None` after the last chunk.
@@ -47,6 +53,7 @@ pub(crate) struct CursorState {
     /// Whether the next request of the cursor's stream waits for the job's end.
     pub is_awaited: bool,
     last_fetch_time: Duration,
+    last_renewal_time: Duration,
 }
 
 impl CursorState {
@@ -114,18 +121,25 @@ pub(crate) struct CursorTable(Mutex<BTreeMap<u64, Entry>>);
 
 impl CursorTable {
     /// Returns `None` at the limits on cursors. A full node first closes the longest idle cursor of the database
-    /// that has the most, so that slow readers of some databases cannot keep others from streaming.
+    /// that has the most, so that slow readers of some databases cannot keep others from streaming. A result that
+    /// `exceeds_response` also replaces an idle cursor of its own database.
     pub fn open_cursor(
         &self,
         volume_id: VolumeId,
         database: &Database,
         holds_stream: bool,
+        exceeds_response: bool,
     ) -> Option<Arc<Cursor>> {
-        let mut entries = self.0.lock();
+        let (mut entries, now) = (self.0.lock(), database.runtime.get_monotonic_time());
+        let get_fetch_time = |cursor: &Cursor| cursor.state.borrow().last_fetch_time;
         let mut counts = BTreeMap::from([(volume_id, 0)]);
         entries.values().for_each(|entry| *counts.entry(entry.cursor.volume_id).or_default() += 1);
         if counts[&volume_id] >= MAX_CURSORS_PER_DATABASE {
-            return None;
+            (entries.values().map(|entry| &entry.cursor))
+                .filter(|cursor| cursor.volume_id == volume_id && !cursor.is_closed())
+                .min_by_key(|cursor| get_fetch_time(cursor))
+                .filter(|cursor| exceeds_response && now >= get_fetch_time(cursor) + IDLE_TIMEOUT)?
+                .close();
         }
         // The open cursors have a limit, and so have the closed ones that still run.
         for is_closed in [true, false] {
@@ -138,8 +152,7 @@ impl CursorTable {
                 .filter(|cursor| !cursor.interruption.is_cancelled())
                 .filter(|cursor| counts[&cursor.volume_id] > counts[&volume_id] + 1)
                 .max_by_key(|cursor| {
-                    let last_fetch_time = cursor.state.borrow().last_fetch_time;
-                    (counts[&cursor.volume_id], std::cmp::Reverse(last_fetch_time))
+                    (counts[&cursor.volume_id], std::cmp::Reverse(get_fetch_time(cursor)))
                 })?;
             if is_closed {
                 evicted_cursor.abort()
@@ -150,8 +163,7 @@ impl CursorTable {
         }
         // Random, so that the id of a cursor of an earlier owner matches nothing.
         let id = database.runtime.generate_random_u64();
-        let last_fetch_time = database.runtime.get_monotonic_time();
-        let state = watch::Sender::new(CursorState { last_fetch_time, ..CursorState::default() });
+        let state = watch::Sender::new(CursorState { last_fetch_time: now, ..Default::default() });
         let interruption = CancellationToken::new();
         let cursor = Arc::new(Cursor { id, volume_id, state, holds_stream, interruption });
         let _transaction_guard = database.transaction_count.increment();
@@ -164,8 +176,10 @@ impl CursorTable {
     }
 
     pub fn close_idle_cursors(&self, now: Duration) {
-        let is_idle =
-            |cursor: &&Cursor| now >= cursor.state.borrow().last_fetch_time + IDLE_TIMEOUT;
+        let is_idle = |cursor: &&Cursor| {
+            let state = cursor.state.borrow();
+            now >= state.last_fetch_time.max(state.last_renewal_time) + IDLE_TIMEOUT
+        };
         self.0.lock().values().map(|entry| &*entry.cursor).filter(is_idle).for_each(Cursor::close);
         self.remove_ended_cursors();
     }
@@ -236,6 +250,18 @@ impl Engine {
             }
             (None, Some(Ok(()))) => Err(create_lost_cursor_error()),
         }
+    }
+
+    /// Restarts the idle timeout of the cursor, if it is open.
+    pub fn renew_cursor(&self, volume_id: VolumeId, position: CursorPosition) {
+        if let Some(cursor) = self.cursors.find_cursor(volume_id, position.cursor_id) {
+            let now = self.runtime.get_monotonic_time();
+            cursor.state.send_modify(|state| state.last_renewal_time = now);
+        }
+    }
+
+    pub fn get_cursor_count(&self) -> usize {
+        self.cursors.get_count()
     }
 
     pub fn has_open_cursor(&self, volume_ids: &[VolumeId]) -> bool {

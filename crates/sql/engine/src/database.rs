@@ -80,6 +80,8 @@ pub(crate) struct Database {
     pub usage: DatabaseUsage,
     pub request_count: Counter,
     pub transaction_count: Counter,
+    /// Those that have begun during a drain.
+    pub late_transaction_count: Counter,
     /// Its one permit is the write lock.
     pub writer_queue: Arc<Queue>,
     pub reader_queue: Arc<Queue>,
@@ -119,6 +121,7 @@ impl Database {
             streams: Mutex::default(),
             request_count: Counter::default(),
             transaction_count: Counter::default(),
+            late_transaction_count: Counter::default(),
         }
     }
 

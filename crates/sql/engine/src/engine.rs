@@ -1,7 +1,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,6 +47,7 @@ pub struct Engine {
     pub(crate) databases: RwLock<HashMap<VolumeId, Arc<Database>, FixedState>>,
     pub(crate) volumes_with_streams: Mutex<BTreeSet<VolumeId>>,
     next_pool_key: AtomicU64,
+    pub(crate) is_draining: AtomicBool,
     pub(crate) resources: Arc<NodeResources>,
     pub(crate) thread_permits: ThreadPermits,
     pub(crate) unread_pushes: execution::UnreadPushes,
@@ -67,6 +68,7 @@ impl Engine {
             databases: RwLock::default(),
             volumes_with_streams: Mutex::default(),
             next_pool_key: AtomicU64::new(0),
+            is_draining: AtomicBool::new(false),
             resources: NodeResources::new(runtime.clone()),
             unread_pushes: Default::default(),
         });
@@ -102,7 +104,13 @@ impl Engine {
             wait.await.ok_or_else(SqlError::for_abandonment)?;
         }
         let stream = match &baton {
-            Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
+            Some(baton) => {
+                let mut streams = database.streams.lock();
+                let orphaned_stream = streams.remove_orphaned_state(baton, access, &plan);
+                let stream = streams.take(baton, access, &database, arrival_time);
+                drop((streams, orphaned_stream));
+                stream
+            }
             None => Ok(Stream::new(&database, options.session.create_session())),
         };
         let has_lost_stream = !stream

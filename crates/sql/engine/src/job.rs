@@ -33,6 +33,10 @@ pub(crate) struct Job {
 }
 
 impl Job {
+    pub fn continues_transaction(&self) -> bool {
+        self.baton.is_some_and(|baton| baton.has_transaction)
+    }
+
     /// Returns whether only the request's URL shows that it continues a transaction.
     pub fn has_lost_baton(&self) -> bool {
         self.options.session.has_transaction && self.plan.pipeline.baton.is_none()
@@ -94,7 +98,8 @@ impl Job {
         }
         // The baton stays valid, since other clients keep theirs after an HTTP error.
         let now = database.runtime.get_monotonic_time();
-        database.streams.lock().insert(baton, self.access, stream, now);
+        let refused_stream = database.streams.lock().insert(self, baton, stream, now);
+        drop(refused_stream);
         Err(error)
     }
 

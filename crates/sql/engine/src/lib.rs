@@ -8,8 +8,10 @@ mod admission;
 mod baton;
 mod config;
 mod connection_pool;
+mod cursor_spool;
 mod cursors;
 mod database;
+mod drain;
 mod engine;
 mod execution;
 mod expiry;
@@ -34,12 +36,13 @@ pub use activity::{DatabaseActivity, MAX_REPORTED_DATABASE_COUNT, StatementActiv
 pub use admission::{NODE_OVERLOAD_MESSAGE, PageWait, Saturation};
 pub use baton::PLACEHOLDER_BATON;
 pub use config::EngineConfig;
+pub use cursor_spool::CursorSpool;
 pub use cursors::{CursorChunk, CursorPosition};
 pub use engine::Engine;
 pub use flotilla_hrana::ErrorCode;
 pub use flotilla_sqlite::{
-    MemoryLimits, Page, PageChanges, ScratchDisk, ScratchFile, ScratchSpace, Snapshot,
-    SpilledPages, VolumeError,
+    MemoryAccount, MemoryLimits, Page, PageChanges, ScratchDisk, ScratchFile, ScratchSpace,
+    Snapshot, SpilledPages, VolumeError,
 };
 pub use plan::is_stream_close;
 pub use refusal::{

@@ -7,6 +7,7 @@ use flotilla_hrana::{
 };
 use flotilla_sqlite::lexer::Lexer;
 
+use crate::execution::AUTOCOMMIT_PROBE;
 use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
 use crate::{Endpoint, ErrorCode, PLACEHOLDER_BATON, SqlError, sql};
@@ -94,6 +95,33 @@ impl Plan {
         use StreamRequest::{Batch, Close, GetAutocommit};
         matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit, Close]
             if is_transactional_batch(steps))
+    }
+
+    /// Returns whether no transaction is open after a run of the request, whatever its statements return.
+    pub fn gives_up_transaction(&self) -> bool {
+        matches!(self.pipeline.requests.last(), Some(StreamRequest::Close)) || self.is_rollback()
+    }
+
+    /// Returns whether the request runs one ROLLBACK, and no other SQL than `AUTOCOMMIT_PROBE`.
+    pub fn is_rollback(&self) -> bool {
+        use StreamRequest::{Batch, Close, CloseSql, Execute, GetAutocommit, Sequence};
+        let is_rollback = |source: &SqlSource| {
+            matches!(source, SqlSource::Text(text) if text.len() <= MAX_TRANSACTION_CONTROL_BYTES
+                && StatementKind::classify(text) == StatementKind::Rollback
+                && sql::split_statements(text).nth(1).is_none())
+        };
+        let is_probe = |step: &BatchStep| matches!(&step.statement.sql, SqlSource::Text(text) if &**text == AUTOCOMMIT_PROBE);
+        let mut requests = (self.pipeline.requests.iter())
+            .filter(|request| !matches!(request, Close | CloseSql { .. } | GetAutocommit));
+        match (requests.next(), requests.next()) {
+            (Some(Execute(Statement { sql, .. }) | Sequence(sql)), None) => is_rollback(sql),
+            (Some(Batch(steps)), None) => match &steps[..] {
+                [step] => is_rollback(&step.statement.sql),
+                [step, probe] => is_rollback(&step.statement.sql) && is_probe(probe),
+                _ => false,
+            },
+            _ => false,
+        }
     }
 
     pub fn starts_with_rollback(&self) -> bool {

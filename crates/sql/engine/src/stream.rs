@@ -28,6 +28,7 @@ pub(crate) enum Transaction {
         is_read_only: bool,
         replay_base: Option<ReplayBase>,
         _counter_guard: CounterGuard,
+        _late_counter_guard: Option<CounterGuard>,
     },
     /// Ended without a successful COMMIT, a ROLLBACK or a close. Statements fail until the client sends
     /// ROLLBACK, so that the rest of the transaction does not run in autocommit mode.

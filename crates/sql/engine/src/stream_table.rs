@@ -7,18 +7,27 @@ use std::time::Duration;
 use flotilla_hrana::Error;
 use flotilla_sqlite::Connection;
 
-use crate::baton::{Baton, StreamId};
+use crate::baton::{Baton, Nonce, StreamId, is_later_nonce};
 use crate::cursors::Cursor;
 use crate::database::Database;
+use crate::job::Job;
+use crate::plan::Plan;
 use crate::stream::{Stream, Transaction, create_temporary_objects_error};
 use crate::{Access, EngineConfig};
 
 /// Past this number of entries, the oldest that hold no metered memory are dropped before their timeout.
 const MAX_ENTRY_COUNT: usize = 16_384;
 
+#[derive(Default)]
 struct Entry {
     /// The one baton that may run next, or `None` while a request runs and after `close`.
-    expected_baton: Option<([u8; 8], Access)>,
+    expected_baton: Option<(Nonce, Access)>,
+    /// That of the stream's last request, unless that has opened it.
+    consumed_nonce: Option<Nonce>,
+    /// Set by `close`, after which no baton is valid.
+    is_closed: bool,
+    /// Whether the client has given up the transaction of the running request.
+    must_roll_back: bool,
     /// `None` if the stream has no state beyond its baton. The entry then only detects consumed batons.
     stream: Option<Box<Stream>>,
     /// The cursor whose job has the stream, and has already sent `expected_baton`.
@@ -59,6 +68,30 @@ impl StreamTable {
         self.entries.values().find(holds_write_lock).map(|entry| entry.last_use_time)
     }
 
+    /// Call it before `take`. Returns the state that no client will continue, for the caller to drop.
+    pub fn remove_orphaned_state(
+        &mut self,
+        baton: &Baton,
+        access: Access,
+        plan: &Plan,
+    ) -> Option<Box<Stream>> {
+        let entry = self.entries.get_mut(&baton.stream_id).filter(|entry| !entry.is_closed)?;
+        let consumed_nonce = entry.consumed_nonce?;
+        if entry.expected_baton.is_some_and(|(nonce, _)| nonce == baton.nonce) {
+            return None;
+        } else if is_later_nonce(baton.nonce, consumed_nonce) {
+            // The baton is from an earlier owner, so this one has run a late duplicate, whose response nobody reads.
+            entry.expected_baton = Some((baton.nonce, access));
+            return entry.take_state();
+        } else if baton.nonce != consumed_nonce || !plan.gives_up_transaction() {
+            return None;
+        }
+        // The client has lost the last response. If this were a duplicate of that request, no transaction would be open.
+        entry.must_roll_back = entry.expected_baton.is_none();
+        (entry.cursor.is_some() || entry.stream.as_ref()?.has_open_transaction())
+            .then(|| entry.take_state())?
+    }
+
     /// Consumes `baton` and returns its stream. A stream that has expired or was on another node is
     /// reopened, with its transaction aborted.
     pub fn take(
@@ -86,7 +119,8 @@ impl StreamTable {
             None if baton.has_temporary_objects => return Err(create_temporary_objects_error()),
             None => Stream::new(database, baton.session),
         };
-        let entry = Entry { expected_baton: None, stream: None, cursor: None, last_use_time: now };
+        let entry =
+            Entry { consumed_nonce: Some(baton.nonce), last_use_time: now, ..Entry::default() };
         self.entries.insert(baton.stream_id, entry);
         Ok(stream)
     }
@@ -94,7 +128,7 @@ impl StreamTable {
     /// Invalidates the stream's baton, and returns its state for the caller to drop.
     pub fn close(&mut self, stream_id: &StreamId) -> Option<Box<Stream>> {
         let entry = self.entries.get_mut(stream_id)?;
-        entry.expected_baton = None;
+        (entry.expected_baton, entry.is_closed) = (None, true);
         entry.take_state()
     }
 
@@ -105,29 +139,43 @@ impl StreamTable {
         entry.take_state()
     }
 
-    /// Makes `baton` the one that continues its stream.
-    pub fn insert(&mut self, baton: &Baton, access: Access, stream: Option<Stream>, now: Duration) {
-        let stream = stream.filter(Stream::has_state).map(Box::new);
-        // A new stream without state has no consumed baton to detect.
-        if stream.is_some() || self.entries.contains_key(&baton.stream_id) {
-            let expected_baton = Some((baton.nonce, access));
-            let entry = Entry { expected_baton, stream, cursor: None, last_use_time: now };
-            self.entries.insert(baton.stream_id, entry);
+    /// Makes `baton` the one that continues the stream of `job`. Returns the entry if the stream's state may stay.
+    fn expect_baton(&mut self, job: &Job, baton: &Baton, now: Duration) -> Option<&mut Entry> {
+        let consumed_nonce = job.baton.map(|baton| baton.nonce);
+        let create_entry = || Entry { consumed_nonce, ..Entry::default() };
+        let entry = self.entries.entry(baton.stream_id).or_insert_with(create_entry);
+        if entry.is_closed || entry.consumed_nonce != consumed_nonce {
+            return None;
         }
+        (entry.expected_baton, entry.last_use_time) = (Some((baton.nonce, job.access)), now);
+        (!(std::mem::take(&mut entry.must_roll_back) && baton.has_transaction)).then_some(entry)
+    }
+
+    /// Makes `baton` the one that continues its stream. Returns `stream` for the caller to drop, if the client has
+    /// given it up while `job` ran.
+    pub fn insert(
+        &mut self,
+        job: &Job,
+        baton: &Baton,
+        stream: Option<Stream>,
+        now: Duration,
+    ) -> Option<Stream> {
+        let stream = stream.filter(Stream::has_state);
+        // A new stream without state has no consumed baton to detect.
+        if stream.is_none() && !self.entries.contains_key(&baton.stream_id) {
+            return None;
+        }
+        let Some(entry) = self.expect_baton(job, baton, now) else { return stream };
+        entry.stream = stream.map(Box::new);
+        None
     }
 
     /// Makes `baton` the one that continues the stream of `cursor`, after `return_stream`.
-    pub fn lend_stream(
-        &mut self,
-        baton: &Baton,
-        access: Access,
-        cursor: Arc<Cursor>,
-        now: Duration,
-    ) {
-        let expected_baton = Some((baton.nonce, access));
-        let entry =
-            Entry { expected_baton, stream: None, cursor: Some(cursor), last_use_time: now };
-        self.entries.insert(baton.stream_id, entry);
+    pub fn lend_stream(&mut self, job: &Job, baton: &Baton, cursor: Arc<Cursor>, now: Duration) {
+        match self.expect_baton(job, baton, now) {
+            Some(entry) => entry.cursor = Some(cursor),
+            None => cursor.abort(),
+        }
     }
 
     /// Returns the cursor for which a request with `baton` must wait before `take`.
@@ -144,8 +192,9 @@ impl StreamTable {
         stream: Option<Stream>,
         now: Duration,
     ) -> Option<Stream> {
+        let is_lent = self.find_cursor(baton).is_some();
         let entry = self.entries.get_mut(&baton.stream_id);
-        let Some(entry) = entry.filter(|entry| entry.cursor.is_some()) else { return stream };
+        let Some(entry) = entry.filter(|_| is_lent) else { return stream };
         (entry.stream, entry.cursor, entry.last_use_time) = (stream.map(Box::new), None, now);
         None
     }

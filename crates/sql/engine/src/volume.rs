@@ -42,6 +42,11 @@ pub trait Volume: Send + Sync {
     /// it has selected the snapshot.
     fn check_access(&self) -> Result<u64, VolumeError>;
 
+    /// Returns whether the volume is about to close, so that only the requests of open transactions should start.
+    fn is_stopping(&self) -> bool {
+        false
+    }
+
     /// Called before each statement outside a transaction. A request that was admitted as part of an open
     /// transaction may be refused once that has ended. Returns the message of `RATE_LIMITED`, the same for each call.
     fn admit_statement(&self) -> Result<(), String> {

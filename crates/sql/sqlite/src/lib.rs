@@ -69,7 +69,7 @@ pub use rusqlite::types::{Value, ValueRef};
 pub use schema::{Schema, SchemaDigest, read_schema_cookie};
 pub use schema_change::CREATE_SEQUENCE_TABLE;
 pub use scope::run_with_memory_limit;
-pub use scratch::{ScratchDisk, ScratchFile, ScratchSpace};
+pub use scratch::{ScratchCharge, ScratchDisk, ScratchError, ScratchFile, ScratchSpace};
 pub use session::{Session, get_default_setting, get_setting_mask};
 pub use snapshot::{Page, PageChanges, Snapshot, VolumeError};
 pub use spilled_pages::SpilledPages;

@@ -39,7 +39,7 @@ pub struct ScratchSpace {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum ScratchError {
+pub enum ScratchError {
     #[error(
         "the database holds {account_bytes} bytes of the node's scratch space, and must leave as much of \
          its {max_bytes} bytes (--scratch-space) free"
@@ -74,7 +74,7 @@ impl ScratchSpace {
         self.used_bytes.load(Relaxed)
     }
 
-    pub(crate) fn create_file(
+    pub fn create_file(
         self: &Arc<Self>,
         account: Arc<MemoryAccount>,
         max_database_bytes: u64,
@@ -94,7 +94,7 @@ impl fmt::Debug for ScratchSpace {
 }
 
 /// Bytes that count against the quota until this value is dropped.
-pub(crate) struct ScratchCharge {
+pub struct ScratchCharge {
     space: Arc<ScratchSpace>,
     account: Arc<MemoryAccount>,
     /// For all charges of `account`.

@@ -11,6 +11,7 @@ pub struct Activity {
     /// Those of `running_count` that continue a transaction.
     continuation_count: AtomicUsize,
     is_suspended: AtomicBool,
+    is_stopping: AtomicBool,
     resume_signal: Notify,
     request_count: AtomicU64,
     record_bytes: AtomicU64,
@@ -70,6 +71,16 @@ impl Activity {
     pub fn suspend_requests(&self) -> SuspensionGuard<'_> {
         self.is_suspended.store(true, SeqCst);
         SuspensionGuard(self)
+    }
+
+    /// Call it during a suspension that is certain to end with the shard's stop. Requests that still wait for a lock or
+    /// a thread then go to the next owner, so that they begin no transaction.
+    pub fn announce_stop(&self) {
+        self.is_stopping.store(true, SeqCst);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(SeqCst)
     }
 
     /// Any other request can be repeated on the next owner.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flotilla_budget::Account;
-use flotilla_format::{DatabaseId, DatabaseName};
+use flotilla_format::{DatabaseId, DatabaseName, Sequence};
 use flotilla_pages::Version;
 use parking_lot::Mutex;
 
@@ -18,6 +18,8 @@ pub struct VersionPin {
     pub transaction_id: u64,
     pub page_size: u32,
     pub page_count: u32,
+    /// The shard's last record when the pin was created. A `VersionChoice::Logged` is the state after it.
+    pub last_sequence: Sequence,
     creation_time: Duration,
     account: Arc<Account>,
     version: Mutex<Option<Arc<Version>>>,
@@ -76,6 +78,7 @@ impl Shard {
         choice: VersionChoice,
     ) -> Result<Arc<VersionPin>, ShardError> {
         let creation_time = self.context.runtime.get_monotonic_time();
+        let last_sequence = state.contents.sequence;
         let database = state.get_database(name, id)?;
         let account = database.account.clone();
         let version = match choice {
@@ -89,6 +92,7 @@ impl Shard {
             transaction_id: version.transaction_id,
             page_size: version.page_size,
             page_count: version.page_count,
+            last_sequence,
             creation_time,
             account,
             version: Mutex::new(Some(version.clone())),

@@ -18,6 +18,7 @@ use super::job::{Job, JobGuard};
 use super::regions::{
     CONCURRENT_REGION_COUNT, ExportSource, FileSource, RegionSource, get_region_offset,
 };
+use super::resumption::ResumableSource;
 use super::{RequestExecutor, Transfers};
 use crate::{TransferError, VectorScan, export_vector_indexes, write_dump};
 
@@ -85,9 +86,16 @@ async fn open_file(
     let source = ExportSource::begin_export(job, database, state).await?;
     let dimensions = source.get_dimensions();
     let scan = VectorScan::new(dimensions.page_size, dimensions.page_count);
-    if !scan.find_vector_index(|region| source.read_region(region)).await? {
-        return Ok(Box::new(source));
+    // Until the response begins, a lost transfer can restart with another state.
+    let first_region = source.read_region(0).await?;
+    let read_region = async |region| match region {
+        0 => Ok(first_region.clone()),
+        _ => source.read_region(region).await,
+    };
+    if !scan.find_vector_index(read_region).await? {
+        return Ok(Box::new(ResumableSource::new(job.clone(), source, first_region)));
     }
+    drop(first_region);
     let file = download_file(job, source).await?;
     let supervisor = job.create_supervisor(file.get_path().to_owned(), u64::MAX);
     let source_job = job.clone();
@@ -98,8 +106,7 @@ async fn open_file(
     Ok(Box::new(job.access_disk(convert).await?))
 }
 
-/// Streams regions as they arrive. Once the first has been sent, a lost transfer cannot restart,
-/// because the next owner pins another state.
+/// Streams regions as they arrive.
 fn stream_regions(guard: JobGuard, source: Box<dyn RegionSource + Send>) -> Export {
     let job = guard.job.clone();
     let dimensions = source.get_dimensions();

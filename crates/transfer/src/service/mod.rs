@@ -8,6 +8,7 @@ mod job;
 mod pull;
 mod regions;
 mod restore;
+mod resumption;
 
 use std::path::PathBuf;
 use std::sync::Arc;

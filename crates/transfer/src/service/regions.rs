@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, DatabaseName, REGION_BYTES};
 use flotilla_node::{
-    DatabaseInfo, EarlierState, ErrorCode, HistoryOperation, NodeError, Operation, PullReply,
-    Reply, TransferId,
+    DatabaseInfo, EarlierState, ErrorCode, ExportedState, HistoryOperation, NodeError, Operation,
+    PullReply, Reply, TransferId,
 };
 use flotilla_runtime::Pool;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -123,6 +123,7 @@ pub(super) struct ExportSource {
     transfer: OwnerTransfer,
     dimensions: Dimensions,
     has_pages: bool,
+    state: ExportedState,
 }
 
 impl ExportSource {
@@ -133,14 +134,29 @@ impl ExportSource {
     ) -> Result<Self, NodeError> {
         let operation = state
             .map_or(Operation::BeginExport, |state| HistoryOperation::BeginExport(state).into());
+        Self::open_transfer(job, database, operation).await
+    }
+
+    /// Returns the same state from the database's present owner.
+    pub async fn resume_export(&self) -> Result<Self, NodeError> {
+        let OwnerTransfer { job, database, .. } = &self.transfer;
+        Self::open_transfer(job, database, Operation::ResumeExport(self.state)).await
+    }
+
+    async fn open_transfer(
+        job: &Arc<Job>,
+        database: &DatabaseName,
+        operation: Operation,
+    ) -> Result<Self, NodeError> {
         let (transfer, reply) = OwnerTransfer::begin_transfer(job, database, operation).await?;
-        let Reply::Export { page_size, page_count, .. } = reply else {
+        let Reply::Export { page_size, page_count, state, .. } = reply else {
             return Err(create_reply_error("BeginExport"));
         };
         Ok(Self {
             transfer,
             dimensions: Dimensions { page_size, page_count: page_count.max(1) },
             has_pages: page_count > 0,
+            state,
         })
     }
 }

@@ -91,11 +91,23 @@ impl MemoryOwner {
                 state.refusal_count -= 1;
                 return Err(NodeError::new(ErrorCode::TooManyTransfers, "busy"));
             }
-            Operation::BeginExport => {
+            Operation::BeginExport | Operation::ResumeExport(_) => {
                 let file = state.get_file(&name)?;
                 let regions = file.chunks(REGION_BYTES as usize).map(|chunk| file.slice_ref(chunk));
                 let transfer = state.begin_transfer((0..).zip(regions).collect());
-                Reply::Export { transfer, page_size: 512, page_count: file.len() as u32 / 512 }
+                let state = flotilla_node::ExportedState {
+                    epoch: Default::default(),
+                    database_id: DatabaseId(1),
+                    transaction_id: 0,
+                    time_ms: 0,
+                    end_sequence: None,
+                };
+                Reply::Export {
+                    transfer,
+                    page_size: 512,
+                    page_count: file.len() as u32 / 512,
+                    state,
+                }
             }
             Operation::ReadExport { transfer, region } => {
                 Reply::Body(state.get_regions(transfer, region)?[&region].clone())

@@ -487,7 +487,7 @@ fn import_does_not_fill_the_disk() {
 }
 
 #[test]
-fn lost_transfers_restart_unless_bytes_were_sent() {
+fn lost_transfers_restart_or_resume() {
     run_test(
         |_| {},
         async |fixture| {
@@ -509,8 +509,7 @@ fn lost_transfers_restart_unless_bytes_were_sent() {
             let dump = fixture.export_bytes("fork", ExportFormat::Sql).await.unwrap();
             assert!(dump == dump_database(save_file(&bytes).path()).as_bytes());
             fixture.fail_region(2);
-            let result = fixture.export_bytes("fork", ExportFormat::Sqlite).await;
-            assert_eq!(result.map(drop).unwrap_err().code, ErrorCode::TransferLost);
+            assert!(fixture.export_bytes("fork", ExportFormat::Sqlite).await.unwrap() == bytes);
         },
     );
 }

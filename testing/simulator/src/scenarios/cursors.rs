@@ -107,6 +107,19 @@ pub async fn run_drain_beside_cursor() -> Result<(), Failure> {
     .await
 }
 
+/// The reader's node must keep the cursor open at its owner, which closes it after 120 s without a request.
+pub async fn run_paused_cursor() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 1, 1), async |cluster| {
+        let (target, database) =
+            (Target::AnyExcept(cluster.find_owner(0)?.index), get_database_name(0));
+        let query = format!("SELECT value, zeroblob(100000) FROM generate_series(1, {ROW_COUNT})");
+        let reply = open_cursor(cluster, target, &database, &[&query]).await?;
+        sleep(Duration::from_secs(150)).await;
+        require_all_rows(cluster, target, &database, reply).await
+    })
+    .await
+}
+
 async fn send_operation(
     cluster: &Cluster,
     target: Target,

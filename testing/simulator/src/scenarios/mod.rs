@@ -305,6 +305,8 @@ pub enum Scenario {
     JoinBesideCursors,
     /// A node drains while one of its cursors is half read.
     DrainBesideCursor,
+    /// A cursor is not read for longer than its owner's idle timeout.
+    PausedCursor,
     /// The load becomes uneven while the main bucket refuses writes.
     ImbalanceDuringMainWriteOutage,
     /// Small commits fill the write budget while the main bucket is down.
@@ -947,6 +949,7 @@ impl Scenario {
             Self::IndependentTransactions => transactions::run_independent_transactions().await,
             Self::StreamedCursors => cursors::run_streamed_cursors().await,
             Self::DrainBesideCursor => cursors::run_drain_beside_cursor().await,
+            Self::PausedCursor => cursors::run_paused_cursor().await,
             Self::ImbalanceDuringMainWriteOutage => {
                 main_outage::run_imbalance_during_write_outage().await
             }

@@ -1,12 +1,15 @@
 use flotilla_simulator::Scenario;
 
-use crate::{assert_seeds_pass, count_failures};
+use crate::assert_seeds_pass;
 
 #[test]
-#[should_panic(expected = "known issue: a drain ends a cursor")]
 fn cursor_outlasts_a_drain_of_its_owner() {
-    let failure_count = count_failures(Scenario::DrainBesideCursor, 2, "the cursor was cut");
-    assert_eq!(failure_count, 0, "known issue: a drain ends a cursor");
+    assert_seeds_pass(Scenario::DrainBesideCursor, 2);
+}
+
+#[test]
+fn cursor_outlasts_a_pause_of_its_reader() {
+    assert_seeds_pass(Scenario::PausedCursor, 1);
 }
 
 #[test]

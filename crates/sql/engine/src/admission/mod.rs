@@ -23,7 +23,7 @@ use crate::database::{CounterGuard, Database};
 use crate::job::Job;
 use crate::refusal::may_have_baton;
 use crate::stream::{Stream, Transaction};
-use crate::{Access, Engine, ErrorCode, SqlError, VolumeId};
+use crate::{Access, Engine, ErrorCode, SqlError, VolumeError, VolumeId};
 
 /// A database that fetches pages counts as cold for this long after its first request.
 const WARM_UP_TIME: Duration = Duration::from_secs(6);
@@ -89,7 +89,8 @@ impl Engine {
     }
 
     /// Waits until `job` may run. An open transaction and the close of a stream are not refused for load:
-    /// they free resources, and the limit on streams bounds their requests.
+    /// they free resources, and the limit on streams bounds their requests. Nor is the ROLLBACK of an aborted
+    /// transaction, whose error would replace that of a COMMIT, and which clients do not repeat.
     pub(crate) async fn admit_request(
         &self,
         database: &Database,
@@ -98,7 +99,12 @@ impl Engine {
         reservation: &mut Reservation,
         deadline: Duration,
     ) -> Result<Admission, SqlError> {
-        let is_new_work = !stream.has_open_transaction() && !job.plan.is_stream_close;
+        let is_new_work = match stream.transaction {
+            _ if job.plan.is_stream_close => false,
+            Transaction::None => true,
+            Transaction::Open { .. } => false,
+            Transaction::Aborted(_) => !job.plan.is_rollback(),
+        };
         let is_write = job.plan.contains_write(&stream.stored_sql);
         if is_write && job.access == Access::ReadOnly && stream.is_autocommit() {
             let message = "the token is read-only, and the request contains a write";
@@ -136,6 +142,10 @@ impl Engine {
                 if is_new_work { &database.reader_queue } else { &database.transaction_queue };
             let permit = database.acquire_permit(queue, is_new_work, deadline, "a thread");
             admission.thread_permit = Some(permit.await?);
+        }
+        if !job.continues_transaction() && job.volume.is_stopping() {
+            stream.write_lock = None;
+            return Err(VolumeError::Closed.into());
         }
         Ok(admission)
     }

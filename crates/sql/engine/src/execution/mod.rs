@@ -29,10 +29,12 @@ use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};
 use self::restart::RestartPoint;
+use self::script::leaves_transaction_open;
 pub(crate) use self::statement::AUTOCOMMIT_PROBE;
+use self::statement::is_transient;
 use self::turso_push::TursoPush;
 pub(crate) use self::turso_push::UnreadPushes;
-use crate::baton::{Baton, generate_stream_id};
+use crate::baton::{Baton, generate_nonce, generate_stream_id};
 use crate::cursors::create_lost_cursor_error;
 use crate::database::Database;
 use crate::job::Job;
@@ -328,6 +330,7 @@ impl<'a> Execution<'a> {
         });
         let mut push = TursoPush::recognize(steps);
         let streamable_index = self.find_streamable_step(steps);
+        let mut transient_failure = None;
         for (index, BatchStep { condition, statement }) in steps.iter().enumerate() {
             if streamable_index == Some(index) {
                 self.prepare_streaming()?;
@@ -359,6 +362,9 @@ impl<'a> Execution<'a> {
                     self.abort_after_error(error)?;
                     has_aborted = true;
                 }
+                if let Some(error) = error.as_ref().filter(|error| is_transient(error)) {
+                    transient_failure.get_or_insert_with(|| (index, error.clone()));
+                }
                 self.record_error(error);
             } else {
                 self.output.writer.skip_step();
@@ -367,6 +373,17 @@ impl<'a> Execution<'a> {
             self.output.check_total_size()?;
         }
         self.output.writer.end_batch();
+        if let Some((index, error)) = transient_failure {
+            let later_steps = steps.iter().zip(step_outcomes).skip(index);
+            let skipped_steps = later_steps.filter(|(_, outcome)| outcome.is_none());
+            let texts = skipped_steps.filter_map(|(step, _)| match &step.statement.sql {
+                SqlSource::Text(text) => Some(Arc::from(&**text)),
+                SqlSource::Stored(sql_id) => self.stream.stored_sql.get_text(*sql_id).ok(),
+            });
+            if leaves_transaction_open(texts) {
+                self.abort_skipped_transaction(&error);
+            }
+        }
         Ok(())
     }
 
@@ -504,7 +521,8 @@ impl<'a> Execution<'a> {
             if job.baton.is_none() && stream.has_state() {
                 outcome.stream_effect = StreamEffect::Opened;
             }
-            database.streams.lock().insert(&baton, access, Some(stream), now);
+            let refused_stream = database.streams.lock().insert(job, &baton, Some(stream), now);
+            drop(refused_stream);
         }
         Ok(outcome)
     }
@@ -546,7 +564,7 @@ impl<'a> Execution<'a> {
             stream_id: job
                 .baton
                 .map_or_else(|| generate_stream_id(runtime), |baton| baton.stream_id),
-            nonce: runtime.generate_random_u64().to_le_bytes(),
+            nonce: generate_nonce(runtime, job.baton.map(|baton| baton.nonce)),
             has_transaction: !self.stream.is_autocommit(),
             has_temporary_objects: self.stream.has_temporary_objects,
             session: self.stream.session,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use flotilla_budget::attach_reservation;
 use flotilla_hrana::{Column, Error, ResponseWriter, ValueRef, encode_columns};
 use flotilla_runtime::Runtime;
-use flotilla_sqlite::{Reservation, Statement};
+use flotilla_sqlite::{MAX_VALUE_BYTES, Reservation, Statement};
 
 use super::failure::Failure;
 use super::streaming::Streamer;
@@ -17,6 +17,8 @@ const CHUNK_BYTES: usize = 64 * 1024;
 const ERROR_ALLOWANCE_BYTES: usize = 1 << 20;
 /// The longest JSON encoding of one byte of text, `\u0000`.
 const MAX_BYTES_PER_TEXT_BYTE: usize = 6;
+/// The longest JSON encoding of the values of a stored row.
+const MAX_ROW_BYTES: usize = MAX_VALUE_BYTES * MAX_BYTES_PER_TEXT_BYTE;
 
 pub(super) struct Output<'a> {
     pub writer: ResponseWriter,
@@ -24,7 +26,7 @@ pub(super) struct Output<'a> {
     pub work: Work,
     runtime: &'a Runtime,
     reservation: Reservation,
-    max_bytes: usize,
+    pub max_bytes: usize,
 }
 
 pub(super) fn get_columns<'a>(statement: &'a Statement) -> Vec<Column<'a>> {
@@ -87,6 +89,8 @@ impl<'a> Output<'a> {
     }
 
     pub fn write_row(&mut self, statement: &Statement) -> Result<(), Failure> {
+        // `send_full_chunk` streams a row that passes `max_bytes`, or fails.
+        let max_bytes = self.max_bytes + if self.streamer.is_some() { MAX_ROW_BYTES } else { 0 };
         self.writer.begin_row();
         for index in 0..statement.get_column_count() {
             let value = match statement.get_value(index)? {
@@ -103,7 +107,7 @@ impl<'a> Output<'a> {
                 }
                 _ => value.get_max_encoded_size(),
             };
-            self.reserve(size_bytes)?;
+            self.reserve_within_limit(size_bytes, max_bytes)?;
             self.writer.reserve_value(size_bytes);
             self.writer.write_value(value);
         }
@@ -148,16 +152,28 @@ impl<'a> Output<'a> {
     }
 
     fn reserve(&mut self, additional_bytes: usize) -> Result<(), Failure> {
+        self.reserve_within_limit(additional_bytes, self.max_bytes)
+    }
+
+    fn reserve_within_limit(
+        &mut self,
+        additional_bytes: usize,
+        max_bytes: usize,
+    ) -> Result<(), Failure> {
         let size_bytes = self.writer.get_size() + additional_bytes;
-        if size_bytes > self.max_bytes {
-            self.reservation.get_account().record_violation();
-            return Err(self.create_size_error().into());
+        if size_bytes > max_bytes {
+            return Err(self.report_excess_size());
         }
         if size_bytes > self.reservation.get_size() + CHUNK_BYTES {
             self.reservation.resize(size_bytes).map_err(flotilla_sqlite::Error::from)?;
             self.runtime.yield_blocking();
         }
         Ok(())
+    }
+
+    pub fn report_excess_size(&self) -> Failure {
+        self.reservation.get_account().record_violation();
+        self.create_size_error().into()
     }
 
     fn create_size_error(&self) -> Error {

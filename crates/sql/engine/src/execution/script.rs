@@ -1,10 +1,11 @@
 //! Scripts, whose application does not learn at which statement they have stopped
 //! (journal/bugs/failed-script-left-its-transaction-open.md, journal/bugs/script-after-failed-commit.md).
 
-use flotilla_hrana::{BatchStep, SqlSource, StreamRequest};
+use flotilla_hrana::{BatchStep, Error, SqlSource, StreamRequest};
 
 use super::Execution;
 use super::failure::{Failure, separate_failure};
+use super::statement::is_transient;
 use crate::SqlError;
 use crate::baton::AbortMark;
 use crate::plan::find_last_transaction_end;
@@ -22,6 +23,12 @@ impl Execution<'_> {
             self.run_statement(sql, None)
         });
         let Some(error) = separate_failure(result)? else { return Ok(()) };
+        if is_transient(&error) && self.stream.is_autocommit() {
+            if leaves_transaction_open(statements) {
+                self.abort_skipped_transaction(&error);
+            }
+            return Err(error.into());
+        }
         // The END of a trigger is not a statement of its own.
         let mut ends = statements.filter(|sql| StatementKind::classify(sql).may_commit(sql));
         let is_open = self.stream.has_open_transaction();
@@ -39,6 +46,13 @@ impl Execution<'_> {
             self.roll_back_connection()?;
         }
         Err(error.into())
+    }
+
+    /// The requests behind a BEGIN that was skipped after the transient `error` must not autocommit.
+    pub(super) fn abort_skipped_transaction(&mut self, error: &Error) {
+        if self.stream.is_autocommit() {
+            self.stream.abort_until_retry(&error.message);
+        }
     }
 
     /// Returns whether `steps` are a script after a failed COMMIT, from a client that would hide its refusal. Its
@@ -75,6 +89,24 @@ impl Execution<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns whether `statements` begin a transaction that none of them may end.
+pub(super) fn leaves_transaction_open(statements: impl Iterator<Item = impl AsRef<str>>) -> bool {
+    let (mut has_begun, mut savepoint_count) = (false, 0_usize);
+    for sql in statements {
+        let (sql, kind) = (sql.as_ref(), StatementKind::classify(sql.as_ref()));
+        match kind {
+            StatementKind::Commit | StatementKind::Rollback => {
+                (has_begun, savepoint_count) = (false, 0)
+            }
+            _ if kind.is_begin() => has_begun = true,
+            _ if kind.may_begin(sql) => savepoint_count += 1,
+            _ if kind.may_commit(sql) => savepoint_count = savepoint_count.saturating_sub(1),
+            _ => {}
+        }
+    }
+    has_begun || savepoint_count > 0
 }
 
 /// Returns whether `steps` have a COMMIT, a ROLLBACK or, if `is_savepoint`, an outermost RELEASE that no BEGIN follows.

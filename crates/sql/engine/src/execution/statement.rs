@@ -25,6 +25,10 @@ const TRANSIENT_CODES: [&str; 3] = ["SQLITE_BUSY", "STATEMENT_CANCELLED", "STATE
 /// Short statements never reach SQLite's progress handler.
 const STATEMENTS_PER_YIELD: usize = 16;
 
+pub(super) fn is_transient(error: &Error) -> bool {
+    TRANSIENT_CODES.contains(&error.code)
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct StatementCall<'a> {
     pub sql: &'a str,
@@ -67,9 +71,7 @@ impl Execution<'_> {
             Ok(()) => self.setup.record_statement(kind, sql, request.is_none()),
             // The statements behind a BEGIN that the node has given up must not autocommit.
             Err(Failure::Statement(error))
-                if self.stream.is_autocommit()
-                    && kind.may_begin(sql)
-                    && TRANSIENT_CODES.contains(&error.code) =>
+                if self.stream.is_autocommit() && kind.may_begin(sql) && is_transient(error) =>
             {
                 self.stream.abort_until_retry(&error.message);
             }

@@ -134,9 +134,9 @@ impl Output<'_> {
 
     /// Call it between rows. It blocks while the reader is behind.
     pub fn send_full_chunk(&mut self, connection: &Connection) -> Result<(), Failure> {
-        let size_bytes = self.writer.get_size();
+        let (size_bytes, max_bytes) = (self.writer.get_size(), self.max_bytes);
         let Some(mut streamer) =
-            self.streamer.take_if(|streamer| size_bytes >= streamer.chunk_bytes)
+            self.streamer.take_if(|streamer| size_bytes >= streamer.chunk_bytes.min(max_bytes))
         else {
             return Ok(());
         };
@@ -146,26 +146,56 @@ impl Output<'_> {
     }
 }
 
+/// Removes all of `lines`, or a part that the buffers of any node can take if they exceed `max_bytes`.
+fn split_chunk(lines: &mut Bytes, max_bytes: usize) -> Bytes {
+    if lines.len() <= max_bytes {
+        return std::mem::take(lines);
+    }
+    let length = MIN_STREAMED_BYTES.min(max_bytes);
+    lines.split_to(memchr::memrchr(b'\n', &lines[..length]).map_or(length, |index| index + 1))
+}
+
+fn append_chunks(cursor: &Cursor, mut lines: Bytes, max_bytes: usize) {
+    cursor.state.send_modify(|state| {
+        while !lines.is_empty() && !state.is_closed {
+            state.chunks.push_back(split_chunk(&mut lines, max_bytes));
+        }
+    });
+}
+
 impl Streamer<'_> {
     fn send_chunk(&mut self, output: &mut Output, connection: &Connection) -> Result<(), Failure> {
         let Self { engine, database, job, .. } = *self;
+        let exceeds_response = output.writer.get_size() > output.max_bytes;
         if let Some(cursor) = &self.cursor {
+            append_chunks(cursor, output.take_lines(CHUNK_BYTES), output.max_bytes);
             self.wait_for_reader(cursor, connection)?;
-            let lines = output.take_lines(CHUNK_BYTES);
-            cursor.state.send_modify(|state| state.chunks.push_back(lines));
         } else if job.volume.end_deferral().is_some() {
             // A run whose response has begun cannot be repeated, so it waits for its later pages.
             return Err(SqlError::from(VolumeError::Deferred).into());
+        } else if engine.is_draining() && !job.continues_transaction() {
+            // The drain would wait for this cursor, so the request is repeated at the next owner.
+            return Err(SqlError::from(VolumeError::Closed).into());
         } else if !database.runtime.must_stop_job()
-            && let Some(cursor) =
-                engine.cursors.open_cursor(job.volume.get_id(), database, self.holds_stream)
+            && let Some(cursor) = engine.cursors.open_cursor(
+                job.volume.get_id(),
+                database,
+                self.holds_stream,
+                exceeds_response,
+            )
         {
             // The run can no longer be repeated, so it is not evicted. The limit on cursors bounds such threads.
             let token = cursor.interruption.clone();
             database
                 .runtime
                 .set_job_interruption(Some(JobInterruption { token, eviction_class: None }));
-            self.begin_response(cursor, output, connection);
+            self.begin_response(cursor.clone(), output, connection);
+            if exceeds_response {
+                // The database's memory may have no room for a second row of this size.
+                self.wait_for_reader(&cursor, connection)?;
+            }
+        } else if exceeds_response {
+            return Err(output.report_excess_size());
         } else {
             self.chunk_bytes += MIN_STREAMED_BYTES;
             return Ok(());
@@ -185,7 +215,9 @@ impl Streamer<'_> {
         let Self { database, job, baton, .. } = *self;
         let baton_text = baton.encode(job.volume.get_id().database_id, job.access);
         output.writer.insert_cursor_header(Some(&baton_text), self.base_url.as_deref());
-        let mut outcome = job.create_outcome(Ok(output.take_lines(CHUNK_BYTES)));
+        let mut lines = output.take_lines(CHUNK_BYTES);
+        let mut outcome = job.create_outcome(Ok(split_chunk(&mut lines, output.max_bytes)));
+        append_chunks(&cursor, lines, output.max_bytes);
         outcome.next_position = Some(cursor.get_first_position());
         // All later rows are of this snapshot.
         let snapshot = connection.get_snapshot().expect("a running statement has a snapshot");
@@ -193,7 +225,7 @@ impl Streamer<'_> {
         outcome.condition.require(snapshot.get_transaction_id(), Confirmation::Fresh);
         if self.holds_stream {
             let now = database.runtime.get_monotonic_time();
-            database.streams.lock().lend_stream(&baton, job.access, cursor.clone(), now);
+            database.streams.lock().lend_stream(job, &baton, cursor.clone(), now);
         }
         // A repetition of the request must find this cursor, and not open another.
         if outcome.stream_effect == StreamEffect::None {

@@ -174,6 +174,8 @@ impl Execution<'_> {
                 is_read_only: kind == StatementKind::BeginReadOnly,
                 replay_base: None,
                 _counter_guard: self.database.transaction_count.increment(),
+                _late_counter_guard: (self.engine.is_draining())
+                    .then(|| self.database.late_transaction_count.increment()),
             };
             return;
         }

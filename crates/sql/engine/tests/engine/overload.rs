@@ -57,6 +57,30 @@ fn full_queue_does_not_refuse_the_close_of_a_stream() {
 }
 
 #[test]
+fn full_queue_does_not_refuse_the_rollback_of_an_aborted_transaction() {
+    let mut writer =
+        create_client(EngineConfig { max_requests_per_database: 1, ..Default::default() });
+    let mut client = writer.open_stream();
+    client.execute("BEGIN");
+    let aborted_baton = json!(format!("!{}", client.baton.as_str().unwrap()));
+    writer.execute("BEGIN IMMEDIATE");
+    let waiting_writer = writer.open_stream().start(build_requests(&[INSERT]));
+    let steps = json!([{"stmt": {"sql": "ROLLBACK"}}, {"stmt": {"sql": "SELECT 1"}}]);
+    for (request, is_admitted) in [
+        (json!({"type": "execute", "stmt": {"sql": "ROLLBACK"}}), true),
+        (json!({"type": "sequence", "sql": "ROLLBACK"}), true),
+        (json!({"type": "batch", "batch": {"steps": steps}}), true),
+        (json!({"type": "sequence", "sql": "ROLLBACK; SELECT 2"}), false),
+    ] {
+        client.baton = aborted_baton.clone();
+        let results = client.send(json!([request, {"type": "get_autocommit"}])).results;
+        assert_eq!(results[1]["response"]["is_autocommit"] == true, is_admitted, "{request}");
+    }
+    writer.execute("COMMIT");
+    wait_for(waiting_writer).unwrap();
+}
+
+#[test]
 fn burst_after_takeover_fits() {
     let mut client = Client::with_table();
     client.volume.has_write_capacity.send_replace(false);

@@ -239,6 +239,25 @@ fn cursor_beyond_the_limit_of_its_database_is_sent_whole_and_a_full_node_makes_r
     assert_eq!(results.filter(Result::is_err).count(), 1);
 }
 
+#[test]
+fn paused_cursor_yields_its_slot_only_to_a_result_that_exceeds_a_response() {
+    let client = Client::new();
+    let open_reader =
+        |row_count| Reader::open(&mut client.open_stream(), &[&build_query(row_count)]);
+    let mut readers: Vec<_> = (0..16).map(|_| open_reader(200)).collect();
+    assert_eq!(open_reader(4000).get_end(), "RESPONSE_TOO_LARGE");
+    for _ in 0..3 {
+        for reader in &readers {
+            client.engine.renew_cursor(client.volume.get_id(), reader.position.unwrap());
+        }
+        client.platform.advance_clock(Duration::from_secs(50));
+    }
+    assert_eq!(open_reader(200).position, None);
+    assert!(open_reader(4000).position.is_some());
+    let results = readers.iter_mut().map(Reader::fetch_all);
+    assert_eq!(results.filter(Result::is_err).count(), 1);
+}
+
 /// Streams, and then computes without a further row. The clock stands still, so no timeout ends it.
 fn build_stalling_query() -> String {
     format!("{} UNION ALL SELECT count(*), 0 FROM generate_series(1, 1e18)", build_query(110))

@@ -169,7 +169,6 @@ fn consumed_baton_never_runs_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the transaction outlasts its ROLLBACK")]
 fn rollback_after_a_lost_response_ends_its_transaction() {
     let mut client = Client::with_table();
     client.execute_all(&["BEGIN", INSERT]);
@@ -178,10 +177,60 @@ fn rollback_after_a_lost_response_ends_its_transaction() {
         client.send_statements(&["ROLLBACK"]);
     }
     client.send(json!([{"type": "close"}]));
-    assert!(
-        !client.engine.has_open_transaction(client.volume.get_id()),
-        "known issue: the transaction outlasts its ROLLBACK"
-    );
+    assert!(!client.engine.has_open_transaction(client.volume.get_id()));
+}
+
+#[test]
+fn transaction_that_is_given_up_during_its_request_ends_with_that_request() {
+    let close = json!([{"type": "close"}]);
+    for (prefix, requests) in
+        [("", build_requests(&["ROLLBACK"])), ("", close.clone()), ("~", close)]
+    {
+        let mut client = Client::with_table();
+        client.execute_all(&["BEGIN", INSERT]);
+        let (platform, mut lost_client) = (client.platform.clone(), client.clone());
+        let job_guard = platform.job_lock.write();
+        let lost_request = client.start(build_requests(&[INSERT]));
+        client.baton = json!(format!("{prefix}{}", client.baton.as_str().unwrap()));
+        client.send(requests);
+        drop(job_guard);
+        lost_client.baton = wait_for(lost_request).unwrap().baton;
+        assert!(!client.engine.has_open_transaction(client.volume.get_id()));
+        lost_client.execute_error("COMMIT");
+        assert_eq!(client.open_stream().execute(COUNT), "0");
+    }
+}
+
+#[test]
+fn late_duplicate_of_a_rollback_leaves_the_next_transaction_open() {
+    for statements in [&["ROLLBACK"][..], &["ROLLBACK", "BEGIN"]] {
+        let mut client = Client::with_table();
+        client.execute("BEGIN");
+        let duplicate = client.clone();
+        client.execute_all(statements);
+        duplicate.clone().send_statements(statements);
+        client.execute_all(&["SAVEPOINT point", INSERT]);
+        duplicate.clone().send_statements(statements);
+        client.execute("COMMIT");
+        assert_eq!(client.execute(COUNT), "1");
+    }
+}
+
+#[test]
+fn late_duplicate_at_a_new_owner_replaces_neither_the_stream_nor_its_used_batons() {
+    let mut client = Client::with_table();
+    client.execute(COUNT);
+    let write_baton = client.baton.clone();
+    client.execute(INSERT);
+    let read_baton = client.baton.clone();
+    client.execute_all(&["BEGIN", COUNT]);
+    client.simulate_takeover();
+    Client { baton: read_baton, ..client.clone() }.execute_all(&["BEGIN", COUNT]);
+    assert_stream_is_lost(&mut Client { baton: write_baton, ..client.clone() }, "BATON_REUSED");
+    // The duplicate's transaction has another snapshot than the client has seen.
+    assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+    assert!(!client.engine.has_open_transaction(client.volume.get_id()));
+    assert_eq!(client.execute(COUNT), "1");
 }
 
 #[test]

@@ -171,6 +171,30 @@ fn begin_that_times_out_leaves_an_aborted_transaction() {
 }
 
 #[test]
+fn timeout_before_a_begin_leaves_an_aborted_transaction() {
+    let statement_timeout = std::time::Duration::ZERO;
+    let config = flotilla_engine::EngineConfig { statement_timeout, ..Default::default() };
+    let client = Client::with_config(config);
+    for (script, is_aborted) in [
+        ("PRAGMA foreign_keys = OFF; BEGIN", true),
+        ("SELECT 1; SAVEPOINT a; SAVEPOINT b; RELEASE b", true),
+        ("SELECT 1; BEGIN; SELECT 2; COMMIT", false),
+        ("SELECT 1; SAVEPOINT a; RELEASE a", false),
+    ] {
+        let steps = Vec::from_iter(script.split("; ").enumerate().map(|(index, sql)| {
+            let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
+            json!({"stmt": {"sql": sql}, "condition": condition})
+        }));
+        let batch = json!({"type": "batch", "batch": {"steps": steps}});
+        for request in [json!({"type": "sequence", "sql": script}), batch] {
+            let results =
+                client.open_stream().send(json!([request, {"type": "get_autocommit"}])).results;
+            assert_eq!(results[1]["response"]["is_autocommit"], !is_aborted, "{request}");
+        }
+    }
+}
+
+#[test]
 fn alteration_fails_if_loading_the_statistics_rolls_it_back() {
     for column_count in (700..1100).step_by(25) {
         let mut client = Client::with_table();
