@@ -22,9 +22,9 @@ On real nodes, the takeover behind checkpoints took 1.2 s, and the survivor of 1
 
 Above 304 MiB, commits that compress well fill the budget as fast as those that do not.
 
-## Still open: a full node of 0.4.0
+## A full node of 0.4.0
 
 With compressible rows, a node of 0.4.0 holds 7/8 of the option as pages, and an upgraded successor replays 2/3. If that is the only survivor, the remaining shards wait for its snapshots.
 The successor could serve them sooner only by exceeding its limit, which is the bug above, or by replaying each database on demand, which was not built.
 
-The scenario `takeover-from-older-release` is expected to fail. It emulates 0.4.0 with a larger budget.
+The scenario `takeover-from-older-release` emulates 0.4.0 with a larger budget. It passes since [a later fix](takeover-waited-for-a-snapshot-after-moves.md).

@@ -182,7 +182,9 @@ async fn versions_that_readers_hold_delay_only_their_database() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replays_of_compressible_commits_stay_within_the_limit() -> Result<()> {
-    const NODE_COUNT: usize = 4;
+    const NODE_COUNT: usize = 6;
+    /// The survivor has no commits, so it lends all of its budget but the reserve of an eighth.
+    const MAX_INHERITED_BYTES: i64 = MAX_BACKLOG_BYTES / 3 * 5 - MAX_BACKLOG_BYTES / 8;
     const WRITES_PER_NODE: usize = 8;
     let config = configure_cluster(NODE_COUNT).with_node_flag("--max-backlog", "32MiB");
     let mut fixture = Fixture::start_idle(config, configure_workload()).await?;
@@ -201,7 +203,7 @@ async fn replays_of_compressible_commits_stay_within_the_limit() -> Result<()> {
         }
     }
     let fault = fixture.add_fault(build_upload_fault(FaultEffect::Hold, KeyClass::Layers)).await?;
-    // Together they have 43 MB of pages, in blobs of 2 MB. All replays begin before the first blob arrives.
+    // Together they have 72 MB of pages, in blobs of 2 MB. All replays begin before the first blob arrives.
     let sql = "CREATE TABLE t AS SELECT printf('%-1700000d', 1), randomblob(100000)";
     for name in &names {
         client.execute_sql(name, &[sql]).await?;
@@ -212,12 +214,12 @@ async fn replays_of_compressible_commits_stay_within_the_limit() -> Result<()> {
     let get_metrics = async || {
         let metrics = client.get_metrics().await?;
         let inherited_bytes = metrics.get_value(r#"flotilla_write_budget_bytes{kind="inherited"}"#);
-        assert!(inherited_bytes as i64 <= MAX_BACKLOG_BYTES, "{inherited_bytes} are inherited");
+        assert!(inherited_bytes as i64 <= MAX_INHERITED_BYTES, "{inherited_bytes} are inherited");
         anyhow::Ok((inherited_bytes as i64, metrics.get_value("flotilla_write_budget_waiters")))
     };
     wait_until("a claim waits for the budget", || async {
         let (inherited_bytes, waiter_count) = get_metrics().await?;
-        ensure!(inherited_bytes > MAX_BACKLOG_BYTES / 2, "{inherited_bytes} bytes are inherited");
+        ensure!(inherited_bytes > MAX_INHERITED_BYTES / 2, "{inherited_bytes} bytes are inherited");
         ensure!(waiter_count > 0.0, "none does");
         Ok(())
     })

@@ -14,6 +14,7 @@ use flotilla_cluster::{
     compare_idle_cores, has_replacement,
 };
 use flotilla_engine::Engine;
+use flotilla_format::keys::PACK_PREFIX;
 use flotilla_format::{IncarnationId, ShardId};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::OwnedShards;
@@ -42,6 +43,7 @@ const SATURATION_RETENTION: Duration = Duration::from_secs(120);
 pub(crate) struct Balancer {
     pub(super) runtime: Runtime,
     pub(super) cluster: Arc<Cluster>,
+    store: Store,
     shards: Arc<OwnedShards>,
     shard_count: u32,
     base_load: u32,
@@ -72,6 +74,7 @@ impl Balancer {
         let balancer = Arc::new(Self {
             runtime: store.get_runtime().clone(),
             cluster,
+            store,
             shards,
             shard_count,
             base_load,
@@ -83,12 +86,12 @@ impl Balancer {
             saturation_time: Mutex::default(),
             is_filling: AtomicBool::new(false),
         });
-        balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads(store, engine));
+        balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads(engine));
         balancer.runtime.spawn(Pool::Background, balancer.clone().balance_shards());
         balancer
     }
 
-    async fn measure_loads(self: Arc<Self>, store: Store, engine: Arc<Engine>) {
+    async fn measure_loads(self: Arc<Self>, engine: Arc<Engine>) {
         loop {
             let start_time = self.runtime.get_monotonic_time();
             self.runtime.sleep(ROUND_INTERVAL).await;
@@ -97,7 +100,11 @@ impl Balancer {
             let interval = self.runtime.get_elapsed_time(start_time);
             let is_delayed = self.cluster.is_delayed();
             let offered_load = self.loads.lock().record_work(works, interval);
-            self.loads.lock().record_pressure(store.is_backlog_awaited(), is_delayed, interval);
+            self.loads.lock().record_pressure(
+                self.store.is_backlog_awaited(),
+                is_delayed,
+                interval,
+            );
             if let Some(times) = self.runtime.read_processor_times() {
                 let has_new_shard = shards.iter().any(|shard| shard.claim_time >= start_time)
                     || !self.cluster.get_view().get_failed_members().is_empty();
@@ -266,6 +273,11 @@ impl Balancer {
         let Some(receiver) = self.cluster.get_member(request.receiver.member) else {
             return Vec::new();
         };
+        // If its peers can store snapshots, this node is about to be drained. Otherwise a move would let the writers fill
+        // one write budget after another, until no survivor could take over a node.
+        if self.store.are_writes_stalled(PACK_PREFIX) {
+            return Vec::new();
+        }
         let (mut shards, reason) = self.select_leaving_shards(&request, &receiver);
         let moves = shards.iter().map(|(shard, _)| (*shard, Some(receiver.clone()))).collect();
         let moved_shards: BTreeSet<_> =

@@ -44,10 +44,12 @@ struct Waiter {
 
 pub struct WriteBudget {
     limits: Limits,
-    /// Its limit is guaranteed.
     own_pool: MemoryPool,
-    /// It is part of the shared memory, but a takeover does not wait for other pools to free that.
     inherited_pool: MemoryPool,
+    /// The memory that both take. Beyond `max_bytes` it is shared memory, which a takeover does not wait for.
+    resident_pool: MemoryPool,
+    /// See `set_resident_record_bytes`.
+    resident_record_bytes: AtomicU64,
     pub(crate) bytes_by_kind: [AtomicU64; Kind::ALL.len()],
     is_paused: AtomicBool,
     /// In order of arrival.
@@ -60,8 +62,10 @@ impl WriteBudget {
     pub fn new(max_bytes: u64) -> Arc<Self> {
         Arc::new(Self {
             limits: Limits { max_bytes },
-            own_pool: MemoryPool::new(max_bytes as usize),
-            inherited_pool: MemoryPool::new(0),
+            own_pool: MemoryPool::new(usize::MAX),
+            inherited_pool: MemoryPool::new(usize::MAX),
+            resident_pool: MemoryPool::new(max_bytes as usize),
+            resident_record_bytes: AtomicU64::new(0),
             bytes_by_kind: Default::default(),
             is_paused: AtomicBool::new(false),
             waiters: Mutex::default(),
@@ -107,6 +111,36 @@ impl WriteBudget {
         self.inherited_pool.get_used_bytes() as u64
     }
 
+    /// Sets the part of `Kind::Records` that is in memory. The rest is charged only for a successor's replay, so claims
+    /// may use its memory. Call it periodically, since it also updates the shared memory.
+    pub fn set_resident_record_bytes(&self, bytes: u64) {
+        if self.resident_record_bytes.swap(bytes, SeqCst) > bytes {
+            self.signal_release();
+        }
+        self.update_resident_pool();
+    }
+
+    fn get_nonresident_bytes(&self) -> u64 {
+        let record_bytes = self.bytes_by_kind[Kind::Records as usize].load(SeqCst);
+        record_bytes.saturating_sub(self.resident_record_bytes.load(SeqCst))
+    }
+
+    fn update_resident_pool(&self) {
+        let charged_bytes = self.get_used_bytes() + self.get_inherited_bytes();
+        let resident_bytes = charged_bytes.saturating_sub(self.get_nonresident_bytes());
+        self.resident_pool.set_used_bytes(resident_bytes as usize);
+    }
+
+    /// Returns the bytes that can be inherited without taking any from commits.
+    fn get_inherited_capacity(&self) -> u64 {
+        self.limits.get_max_inherited_bytes().saturating_add(self.get_nonresident_bytes())
+    }
+
+    /// Returns the part of the limit on commits that claims have taken.
+    fn get_lent_bytes(&self) -> u64 {
+        self.get_inherited_bytes().saturating_sub(self.get_inherited_capacity())
+    }
+
     /// Returns whether a planned move leaves half of the inherited bytes to takeovers, and its databases
     /// could commit.
     pub fn has_capacity_for_move(&self) -> bool {
@@ -117,7 +151,8 @@ impl WriteBudget {
     /// Returns the least usage at which an account's small writes can start to wait.
     pub fn get_share_bytes(&self) -> u64 {
         let kept_bytes = self.limits.get_reserve_bytes() + self.limits.get_margin_bytes();
-        self.limits.max_bytes.saturating_sub(self.get_used_bytes() + kept_bytes)
+        let used_bytes = self.get_used_bytes() + self.get_lent_bytes();
+        self.limits.max_bytes.saturating_sub(used_bytes + kept_bytes)
     }
 
     /// Returns the least bytes that must be released before the first waiter is admitted. Those of its
@@ -166,6 +201,10 @@ impl WriteBudget {
     pub(crate) fn release_bytes(&self, kind: Kind, bytes: u64) {
         self.bytes_by_kind[kind as usize].fetch_sub(bytes, SeqCst);
         self.get_pool(kind).subtract_bytes(bytes as usize);
+        self.signal_release();
+    }
+
+    fn signal_release(&self) {
         if self.waiter_count.load(SeqCst) > 0 {
             self.release_signal.notify_one();
         }
@@ -202,14 +241,19 @@ impl WriteBudget {
     /// Returns the highest usage at which `demand` is admitted, which may be negative.
     fn compute_max_usage(&self, account: &Account, demand: Demand) -> i64 {
         let (limits, account_bytes) = (self.limits, account.get_used_bytes());
-        let inherited_bytes = self.get_inherited_bytes();
+        let (inherited_bytes, capacity_bytes) =
+            (self.get_inherited_bytes(), self.get_inherited_capacity());
+        let lent_bytes = inherited_bytes.saturating_sub(capacity_bytes);
         let compute = |bytes| match limits.compute_small_commit_limit(
             account_bytes,
             bytes,
             inherited_bytes,
+            capacity_bytes.saturating_sub(inherited_bytes),
         ) {
-            Some(max_bytes) => (max_bytes, bytes),
-            None => (limits.max_bytes, limits.compute_required_bytes(account_bytes, bytes)),
+            Some(max_bytes) => (max_bytes, lent_bytes + bytes),
+            None => {
+                (limits.max_bytes, lent_bytes + limits.compute_required_bytes(account_bytes, bytes))
+            }
         };
         let (max_bytes, required_bytes) = match demand {
             Demand::Write => {
@@ -218,13 +262,22 @@ impl WriteBudget {
                 (max_bytes, required_bytes + limits.get_margin_bytes())
             }
             Demand::Commit(bytes) => compute(bytes),
-            // A shard above the limit must be claimed too.
+            // A shard that waits serves nothing, so it takes what commits leave, but for the reserve of small accounts.
             Demand::Claim(bytes) => {
-                let max_bytes = limits.get_max_inherited_bytes();
-                (max_bytes, bytes.min(max_bytes / 4 * 3))
+                let kept_bytes = self.get_used_bytes() + limits.get_reserve_bytes();
+                let max_bytes =
+                    capacity_bytes.saturating_add(limits.max_bytes.saturating_sub(kept_bytes));
+                // A shard above the limit must be claimed too.
+                (max_bytes, bytes.min(max_bytes - limits.get_max_inherited_bytes() / 4))
             }
         };
         max_bytes.min(i64::MAX as u64) as i64 - required_bytes as i64
+    }
+}
+
+impl Drop for WriteBudget {
+    fn drop(&mut self) {
+        self.resident_pool.set_used_bytes(0);
     }
 }
 
@@ -261,6 +314,9 @@ impl Account {
         pool.try_add_bytes(bytes as usize, limit_bytes as usize, Priority::Essential)
             .then_some(())?;
         self.last_commit_bytes.store(bytes, SeqCst);
+        if demand.get_kind() == Kind::Inherited {
+            budget.update_resident_pool();
+        }
         Some(self.create_charge(demand.get_kind(), bytes))
     }
 

@@ -7,7 +7,7 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// Returns the separate limit on inherited bytes. The commits of a full budget replay within it,
+    /// Returns the bytes that only claims may use. The commits of a full budget replay within them,
     /// so the successor of a full node waits for no snapshot, whatever its own commits use.
     pub fn get_max_inherited_bytes(self) -> u64 {
         self.max_bytes / 3 * 2
@@ -21,11 +21,11 @@ impl Limits {
         account_bytes: u64,
         commit_bytes: u64,
         inherited_bytes: u64,
+        free_inherited_bytes: u64,
     ) -> Option<u64> {
         let small_bytes = self.max_bytes / 1024;
         let is_small = commit_bytes <= small_bytes
             && account_bytes + commit_bytes <= small_bytes.max(inherited_bytes / 16);
-        let free_inherited_bytes = self.get_max_inherited_bytes().saturating_sub(inherited_bytes);
         let added_bytes = free_inherited_bytes.min(inherited_bytes / 2);
         is_small.then(|| self.max_bytes.saturating_add(added_bytes))
     }

@@ -75,6 +75,11 @@ impl MemoryPool {
         self.update_shared_memory(old_bytes, old_bytes + size_bytes);
     }
 
+    /// For a pool that counts a sum of others, whatever the limits.
+    pub(crate) fn set_used_bytes(&self, size_bytes: usize) {
+        self.update_shared_memory(self.used_bytes.swap(size_bytes, SeqCst), size_bytes);
+    }
+
     pub fn subtract_bytes(&self, size_bytes: usize) {
         let old_bytes = self.used_bytes.fetch_sub(size_bytes, SeqCst);
         self.update_shared_memory(old_bytes, old_bytes - size_bytes);

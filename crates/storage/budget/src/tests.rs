@@ -146,17 +146,32 @@ fn a_busy_database_continues_after_a_takeover_by_a_node_at_its_limit() {
 }
 
 #[test]
-fn a_successor_replays_512_mib_and_admits_small_writes() {
-    for own_mib in [0, 500, 672] {
+fn a_successor_replays_512_mib_and_what_commits_leave_and_admits_small_writes() {
+    for (own_mib, expected_count) in [(0, 1184), (500, 684), (672, 512)] {
         let budget = WriteBudget::new(MAX_BYTES);
         let _own_charge = budget.create_account().force_charge(Kind::Pages, own_mib * MIB);
         let claims: Vec<_> =
             std::iter::from_fn(|| budget.create_account().try_extend_claim(MIB)).collect();
-        assert_eq!(claims.len(), 512);
+        assert_eq!(claims.len(), expected_count);
         assert!(budget.create_account().try_admit(Demand::Write).is_some());
         let _charges: Vec<_> =
             (0..100).map(|_| fill_account(&budget.create_account(), 64 << 10)).collect();
         assert!(budget.get_used_bytes() <= MAX_BYTES);
+        assert!(budget.get_used_bytes() + claims.len() as u64 * MIB <= MAX_BYTES / 3 * 5);
+    }
+}
+
+#[test]
+fn claims_use_the_memory_of_records_that_are_only_in_the_store() {
+    for (resident_mib, expected_count) in [(0, 848), (100, 748), (336, 512)] {
+        let budget = WriteBudget::new(MAX_BYTES);
+        let own = budget.create_account();
+        let _charges = [Kind::Pages, Kind::Records].map(|kind| own.force_charge(kind, 336 * MIB));
+        budget.set_resident_record_bytes(resident_mib * MIB);
+        let claims: Vec<_> =
+            std::iter::from_fn(|| budget.create_account().try_extend_claim(MIB)).collect();
+        assert_eq!(claims.len(), expected_count);
+        assert!(budget.create_account().try_admit(Demand::Write).is_some());
     }
 }
 

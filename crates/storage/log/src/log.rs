@@ -239,7 +239,7 @@ impl Log {
     /// unsegmented bytes then bounds nothing that the write budget does not, so up to `max_bytes` are exempt. They stay
     /// so until they are in segments, or the end of the outage would stop the writes. Call it periodically.
     pub fn exempt_entries_of_outage(&self, max_bytes: u64) {
-        if !self.buckets.is_main_bucket() && self.log_store.are_all_writes_stalled() {
+        if !self.buckets.is_main_bucket() && self.log_store.are_writes_stalled("") {
             self.exempt_bytes.store(self.get_unsegmented_bytes().min(max_bytes), Ordering::Relaxed);
         }
     }

@@ -189,17 +189,18 @@ impl OwnedShards {
         store.record_upload_demand(record_bytes + layer_bytes, backlog);
     }
 
-    /// Also tells the log which records are in snapshots.
+    /// Also tells the log which records are in snapshots, and the budget how many of their bytes are in memory.
     fn inspect_shards(&self) -> Vec<ShardStatus> {
         // Read first: a record that is appended during the scan has a higher LSN.
         let mut checkpointed_lsn = self.context.log.get_last_lsn();
-        let mut receipt_count = 0;
+        let (mut receipt_count, mut resident_bytes) = (0, self.context.log.get_unsegmented_bytes());
         let inspect_shard = |shard: &Arc<Shard>| {
             let state = shard.state.lock();
             if let Some(lsn) = state.positions.first_unsnapshotted_lsn {
                 checkpointed_lsn = checkpointed_lsn.min(lsn - 1);
             }
             receipt_count += state.contents.receipts.get_stored_count();
+            resident_bytes += state.contents.receipts.compute_resident_bytes();
             let backlog_bytes = state.contents.backlog.get_bytes();
             ShardStatus {
                 id: shard.id,
@@ -211,6 +212,7 @@ impl OwnedShards {
         };
         let shards = self.shards.read().values().map(inspect_shard).collect();
         self.context.log.set_checkpointed_lsn(checkpointed_lsn);
+        self.context.budget.set_resident_record_bytes(resident_bytes);
         self.context.receipt_limits.set_stored_count(receipt_count);
         shards
     }

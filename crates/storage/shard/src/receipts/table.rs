@@ -92,6 +92,11 @@ impl Receipts {
         self.iter_generations().flat_map(|generation| generation.charged_bytes.keys().copied())
     }
 
+    /// Returns the memory of those for `Idempotency-Key`. The others end with their requests.
+    pub fn compute_resident_bytes(&self) -> u64 {
+        self.iter_generations().flat_map(|generation| generation.charged_bytes.values()).sum()
+    }
+
     pub fn get_stored_count(&self) -> u64 {
         self.stored_count
     }

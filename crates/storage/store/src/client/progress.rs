@@ -155,11 +155,15 @@ impl Store {
         })
     }
 
-    /// Returns whether a write has been waiting for `SIZE_TIMEOUT`, in which none of any kind has succeeded. On a slow
-    /// link, a probe would have.
-    pub fn are_all_writes_stalled(&self) -> bool {
-        let kinds = self.shared.progress.0.lock();
-        let writes = || kinds.iter().filter(|kind| kind.0 == Method::Put).map(|kind| &kind.2);
+    /// Returns whether a write in the directory `prefix`, or in any for "", has been waiting for `SIZE_TIMEOUT`, in which
+    /// none there has succeeded. On a slow link, a probe would have.
+    pub fn are_writes_stalled(&self, prefix: &str) -> bool {
+        let (kinds, prefix) = (self.shared.progress.0.lock(), prefix.trim_end_matches('/'));
+        let writes = || {
+            let is_match =
+                |kind: &&(_, String, _)| kind.0 == Method::Put && kind.1.starts_with(prefix);
+            kinds.iter().filter(is_match).map(|kind| &kind.2)
+        };
         let start_time = writes().flat_map(|kind| &kind.operations).map(|o| o.start_time).min();
         start_time.is_some_and(|time| {
             let progress_time = writes().map(|kind| kind.successes[0].0).fold(time, Duration::max);
