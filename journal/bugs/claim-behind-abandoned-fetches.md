@@ -8,7 +8,7 @@
 
 **Fix.** A claim, a release and the check of a repeated request's sender use the class of recoveries.
 
-**Not covered.** A fetch that nobody awaits still runs until its timeout, so other cold reads of that node wait for it.
+**Not covered.** A fetch that nobody awaits still runs until its timeout, so other cold reads of that node can wait for it. [A later fix](takeover-behind-transfers.md) has the other queues.
 
 **Test.** The simulator's `takeover-beside-abandoned-fetches`, which took 29 s. Its first version passed without the fix: the claims had prefetched the blocks in another class, and the reads only joined those fetches.
 

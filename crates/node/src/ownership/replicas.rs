@@ -1,12 +1,14 @@
 //! The replicas of shards that this node expects to claim.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::{IncarnationId, InheritedLog, ShardId};
 use flotilla_runtime::{CancellationToken, Pool};
 use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -70,15 +72,8 @@ impl Node {
         if is_shedding && stored.is_none() && !self.cluster.has_fast_link().await {
             return None;
         }
-        let _permit = match *stored {
-            None => {
-                let permit = self.ownership.preparation_permits.0.acquire();
-                Some(self.runtime.run_with_timeout(PREPARATION_TIMEOUT, permit).await?)
-            }
-            Some(_) => None,
-        };
-        let owner = self.cluster.get_member(log.incarnation);
-        let is_urgent = is_shedding || owner.is_none();
+        let (owner, is_first_step) = (log.incarnation, stored.is_none());
+        let is_urgent = is_shedding || self.cluster.get_member(owner).is_none();
         let context = self.context.clone();
         let preparation = async move {
             let replay = prepare_shard(&context, id, stored.take(), &log, is_urgent);
@@ -90,7 +85,31 @@ impl Node {
             *stored = Some(result.inspect_err(log_error).ok()??);
             Some(())
         };
-        self.runtime.run_on(Pool::Background, preparation).await
+        if !is_first_step {
+            return self.runtime.run_on(Pool::Background, preparation).await;
+        }
+        let first_step = async {
+            let permit = self.ownership.preparation_permits.0.acquire();
+            let _permit = self.runtime.run_with_timeout(PREPARATION_TIMEOUT, permit).await?;
+            self.runtime.run_until_dropped(Pool::Background, preparation).await
+        };
+        // A claim waits for the replica, and must not do so at the pace of a move, behind other moves.
+        let failure = async {
+            while let change = self.cluster.wait_for_change(PREPARATION_TIMEOUT)
+                && !self.has_failed(owner)
+            {
+                change.await;
+            }
+        };
+        match select(pin!(first_step), pin!(failure)).await {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => None,
+        }
+    }
+
+    fn has_failed(&self, member: IncarnationId) -> bool {
+        let view = self.cluster.get_view();
+        view.is_sealed(member) || view.get_failed_members().contains(&member)
     }
 
     /// Replays the shards that this node expects from `owner`, which is suspected or is being sealed. Their download
@@ -102,20 +121,16 @@ impl Node {
         shards.retain(|id, successor| {
             *successor == self.incarnation && self.start_orphan_replay(*id, owner, &cancellation)
         });
-        let has_failed = || {
-            let view = self.cluster.get_view();
-            view.is_sealed(owner) || view.get_failed_members().contains(&owner)
-        };
         let verdict = async {
             while let change = self.cluster.wait_for_change(SUSPICION_TIMEOUT)
                 && member.is_suspected()
-                && !has_failed()
+                && !self.has_failed(owner)
             {
                 change.await;
             }
         };
         self.runtime.run_with_timeout(SUSPICION_TIMEOUT, verdict).await;
-        if !has_failed() {
+        if !self.has_failed(owner) {
             cancellation.cancel();
             metrics::counter!("flotilla_false_suspicions_total").increment(1);
             let replicas = &self.ownership.replicas.0;

@@ -87,7 +87,7 @@ pub async fn seal_log(
         recover_entries(target, slots, &record, heartbeat_lsn.unwrap_or_default().max(durable_lsn));
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
     // At the link's rate, the upload would delay the commits of the sealer, which has none once it seals itself.
-    let class = if writer == target { TrafficClass::Recovery } else { TrafficClass::Awaited };
+    let class = if writer == target { TrafficClass::Recovery } else { TrafficClass::Seal };
     let segment_store = &store.with_class(class).with_fairness_key(target.0);
     let last_segments = write_segments(segment_store, target, entries, LAST_SEGMENT_BYTES, drop);
     let segments = [record.segments, last_segments.await].concat();

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use flotilla_format::DatabaseId;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
+use crate::fetches::MAX_FETCHES_PER_DATABASE;
 use crate::scan::PageRing;
 
 /// The mean interval is an average over about this many requests.
@@ -30,6 +32,8 @@ pub(crate) struct EvictionGroup {
     pub eviction_count: AtomicU32,
     /// Those of its tables that SQLite has read last, and may still have in its own cache.
     pub interior_pages: PageRing,
+    /// One for each download that a client awaits.
+    pub fetch_permits: Semaphore,
     requests: Mutex<RequestTimes>,
     groups: Weak<GroupMap>,
 }
@@ -143,6 +147,7 @@ impl EvictionGroups {
                 cached_bytes: 0.into(),
                 eviction_count: 0.into(),
                 interior_pages: PageRing::default(),
+                fetch_permits: Semaphore::new(MAX_FETCHES_PER_DATABASE),
                 requests: RequestTimes { last_time: now, ..RequestTimes::default() }.into(),
                 groups: Arc::downgrade(&self.0),
             })

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_runtime::Pool;
 use flotilla_store::TrafficClass;
-use futures::future::Shared;
+use futures::future::{OptionFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -18,6 +18,8 @@ use crate::{Layer, PageError, PageStore};
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The transfer of a request for this many blocks takes about a third of a store round trip.
 pub(crate) const MAX_BLOCKS_PER_REQUEST: usize = 8;
+/// A third of the store client's limit, so that the hanging downloads of one database leave it to the others.
+pub(crate) const MAX_FETCHES_PER_DATABASE: usize = 160;
 const MERGE_REQUEST_BYTES: usize = 512 << 10;
 const MAX_REQUESTS_PER_LAYER: usize = 2;
 
@@ -169,8 +171,14 @@ impl PageStore {
             }
             _ => metrics::counter!("flotilla_cache_fetches_total").increment(1),
         }
-        let store = self.store.with_class(class);
-        let read = store.read_range(layer.pack.get_key(), range);
+        let database_id = layer.group.database_id.filter(|_| class == TrafficClass::Awaited);
+        let fairness_key = database_id.map_or(0, |id| id.0 as u64);
+        let store = self.store.with_class(class).with_fairness_key(fairness_key);
+        let read = async {
+            let permit = database_id.map(|_| layer.group.fetch_permits.acquire());
+            let _permit = OptionFuture::from(permit).await;
+            store.read_range(layer.pack.get_key(), range).await
+        };
         let result = store.get_runtime().run_with_timeout(FETCH_TIMEOUT, read).await;
         Ok(result.ok_or(PageError::Timeout(FETCH_TIMEOUT))??)
     }

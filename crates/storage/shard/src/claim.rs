@@ -67,7 +67,7 @@ pub async fn prepare_shard(
     let is_paced = replica.is_none() && !is_urgent;
     let readers = if is_paced { &context.paced_log_readers } else { &context.log_readers };
     let key = format_manifest_key(id);
-    let mut manifest = context.store.read_value::<Manifest>(&key).await?;
+    let mut manifest = context.get_claim_store().read_value::<Manifest>(&key).await?;
     while manifest.value.owner == Some(log.incarnation) {
         let version = manifest.value.version;
         let error =
@@ -76,7 +76,7 @@ pub async fn prepare_shard(
                 Err(error) => error,
             };
         // After a snapshot, the owner deletes the records that the previous manifest needed.
-        manifest = context.store.read_value(&key).await?;
+        manifest = context.get_claim_store().read_value(&key).await?;
         if manifest.value.version == version {
             return Err(error);
         }

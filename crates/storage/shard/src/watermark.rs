@@ -36,7 +36,11 @@ impl StoredWatermark {
     pub async fn raise_to(&mut self, context: &ShardContext, shard: ShardId, manifest: &Manifest) {
         let (key, value) = (format_watermark_key(shard), ManifestWatermark::from(manifest));
         while self.value.version < value.version {
-            match context.store.put_if(&key, value.encode(), self.condition.clone()).await {
+            match context
+                .get_claim_store()
+                .put_if(&key, value.encode(), self.condition.clone())
+                .await
+            {
                 PutOutcome::Stored(version) => {
                     *self = Self { value, condition: PutCondition::Matches(version) };
                 }
@@ -79,7 +83,7 @@ impl ShardContext {
     pub async fn confirm_node_record(&self) {
         let key = format_node_key(self.incarnation);
         loop {
-            match self.store.read_value::<NodeRecord>(&key).await {
+            match self.get_claim_store().read_value::<NodeRecord>(&key).await {
                 Ok(record) if record.value.status == NodeStatus::Live => return,
                 Ok(_) => self.log.stop_as_fenced("the node record is frozen"),
                 Err(error) => tracing::error!(%error, "cannot replace a damaged object"),

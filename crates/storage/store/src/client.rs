@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
-use futures::TryFutureExt;
 use futures::future::join_all;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -303,14 +303,17 @@ impl Store {
         if self.class < TrafficClass::Compaction && size > 0 {
             link.charge_download(size);
         }
-        let _permit = match size > MAX_SMALL_BYTES && self.class.has_download_window() {
-            true => Some(link.admit_download(self.class, self.fairness_key, size).await),
-            false => None,
+        let download = async {
+            if size > 0 && self.enter_takeover_window(self.class) {
+                return self.download_in_parts(key, range, size).boxed().await;
+            }
+            self.download_range(key, range, size).await
         };
-        if size > 0 && self.enter_takeover_window(self.class) {
-            return Box::pin(self.download_in_parts(key, range, size)).await;
+        if size > MAX_SMALL_BYTES && self.class.has_download_window() {
+            let Self { class, fairness_key, .. } = *self;
+            return self.run_in_download_window(class, fairness_key, size, download).boxed().await;
         }
-        self.download_range(key, range, size).await
+        download.await
     }
 
     async fn download_range(
@@ -355,7 +358,7 @@ impl Store {
     /// Writes an object whose key is unique to the caller.
     pub async fn put(&self, key: &str, bytes: Bytes) {
         let (link, size) = (&self.shared.link, bytes.len() as u64);
-        if size <= MAX_SMALL_BYTES || self.class < TrafficClass::Awaited {
+        if size <= MAX_SMALL_BYTES || self.class <= TrafficClass::Recovery {
             self.put_if(key, bytes, PutCondition::None).await;
             return;
         }

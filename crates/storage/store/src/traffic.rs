@@ -23,6 +23,8 @@ pub enum TrafficClass {
     Log,
     /// Seals and replays. Whole shards wait for them, so their uploads are not paced.
     Recovery,
+    /// The last segments of another node's log. They have the pace of awaited uploads, but none of their queues.
+    Seal,
     /// Transfers that a client waits for: blobs, imports and page fetches.
     Awaited,
     /// The blocks and records that a planned move fetches while the shard still serves, and the load of an active
@@ -43,16 +45,16 @@ impl TrafficClass {
     /// a client can come to wait for any of them.
     pub(crate) fn get_weight(self) -> u64 {
         match self {
-            Self::Control | Self::Log | Self::Recovery | Self::Awaited => 32,
+            Self::Control | Self::Log | Self::Recovery | Self::Seal | Self::Awaited => 32,
             Self::Move | Self::Segment => 8,
             Self::Checkpoint => 4,
             Self::Compaction | Self::Deferrable => 1,
         }
     }
 
-    /// Returns whether its large downloads wait for others. Those of compaction have their own pace and limit.
+    /// Returns whether its large downloads wait for others. Those of recoveries and of compaction have their own limits.
     pub(crate) fn has_download_window(self) -> bool {
-        self > Self::Log && self != Self::Compaction
+        self > Self::Recovery && self != Self::Compaction
     }
 
     /// Returns the pool on which requests of this class run.

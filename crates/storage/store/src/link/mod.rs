@@ -22,13 +22,16 @@ use self::pacer::{BURST_RATE, PACED_DOWNLOADS, Pacer, compute_chunk_bytes};
 use self::takeover_window::TakeoverWindow;
 pub(crate) use self::takeover_window::split_download;
 use self::transfer_queue::{TransferPermit, TransferQueue};
-use crate::{Store, TrafficClass};
+use crate::{MAX_SMALL_BYTES, Store, TrafficClass};
 
 /// Each class may have uploads in flight for this time at the paced rate.
 const UPLOAD_WINDOW_TIME: Duration = Duration::from_millis(200);
 /// A receiver cannot pace a response, and each one has its own TCP connection that ends within slow start,
 /// so nothing else limits the sum of the downloads in flight.
 const DOWNLOAD_WINDOW_BYTES: u64 = 8 << 20;
+/// A download is in that window for at least this time.
+const MIN_DOWNLOAD_TIMEOUT: Duration = Duration::from_millis(500);
+const TAKEOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 struct ClassUploads {
@@ -90,8 +93,36 @@ impl Store {
         }
     }
 
-    /// Runs `download`, of `size` bytes, once the window has room. One that is late leaves the window, so that a hang
-    /// of some objects blocks no others.
+    /// Runs `download`, of `size` bytes, once the window of large downloads has room. One that is late leaves the
+    /// window, so that a hang of some objects blocks no others. It is not late on a full link, or in an outage.
+    pub(crate) async fn run_in_download_window<T>(
+        &self,
+        class: TrafficClass,
+        fairness_key: u64,
+        size: u64,
+        download: impl Future<Output = T>,
+    ) -> T {
+        let Link { runtime, download_queue, .. } = &*self.shared.link;
+        let permit = download_queue.acquire_permit(class, fairness_key, size).await;
+        let start_time = runtime.get_monotonic_time();
+        let release_when_late = async {
+            // A connection receives at least `MAX_SMALL_BYTES` in the time of a small request.
+            let round_trip_count = size.div_ceil(MAX_SMALL_BYTES) as u32;
+            let get_timeout = || self.get_log_latencies().recent * round_trip_count;
+            while self.get_last_success_time()
+                < start_time + get_timeout().max(MIN_DOWNLOAD_TIMEOUT)
+            {
+                runtime.sleep(MIN_DOWNLOAD_TIMEOUT / 4).await;
+            }
+            drop(permit);
+        };
+        match select(pin!(download), pin!(release_when_late)).await {
+            Either::Left((output, _)) => output,
+            Either::Right(((), download)) => download.await,
+        }
+    }
+
+    /// The same for the window of a takeover.
     pub(crate) async fn run_in_takeover_window<T>(
         &self,
         class: TrafficClass,
@@ -103,6 +134,8 @@ impl Store {
             &*self.shared.link;
         let log = self.get_log_latencies();
         queue.set_limit(window.lock().get_limit(log));
+        // All page fetches are one flow, or the replays would get the share of one database.
+        let fairness_key = if class == TrafficClass::Awaited { 0 } else { fairness_key };
         let permit = queue.acquire_permit(class, fairness_key, size).await;
         let log = self.get_log_latencies();
         let timeout = window.lock().get_timeout(size, log);
@@ -164,7 +197,7 @@ impl Link {
             |other: &TrafficClass| self.uploads[*other as usize].queue.get_bytes_in_flight() > 0;
         let first_class = TrafficClass::iter().find(has_upload).unwrap_or(class).min(class);
         let now = self.runtime.get_monotonic_time();
-        (self.pacer.lock().get_upload_rate(first_class == TrafficClass::Awaited, now), first_class)
+        (self.pacer.lock().get_upload_rate(first_class <= TrafficClass::Awaited, now), first_class)
     }
 
     /// Waits until `class` has room for an upload, whose attempts must use `pace_body`.
@@ -212,7 +245,7 @@ impl Link {
         let size = remaining_bytes.min(max_size * class.get_weight() / first_class.get_weight());
         let delay = {
             let (mut pacer, now) = (self.pacer.lock(), self.runtime.get_monotonic_time());
-            if class == TrafficClass::Awaited || pacer.has_waiting_writes() {
+            if class <= TrafficClass::Awaited || pacer.has_waiting_writes() {
                 pacer.awaited_uploads.add_bytes(size, now);
             }
             pacer.reserve_upload(size, rate, now)
@@ -244,6 +277,10 @@ impl Link {
     pub async fn pace_download(&self, class: TrafficClass, size: u64) {
         let Some(index) = PACED_DOWNLOADS.iter().position(|paced| *paced == class) else { return };
         let _guard = self.download_locks[index].lock().await;
+        // A refill would take half of a limited link from a takeover, although its shards serve.
+        while class == TrafficClass::Move && self.takeover_queue.get_waiting_count() > 0 {
+            self.runtime.sleep(TAKEOVER_POLL_INTERVAL).await;
+        }
         let start_time = self.pacer.lock().download_end_times[index];
         self.wait_for_resumption(|pacer| pacer.download_resume_time.max(start_time)).await;
         self.pacer.lock().record_download(index, size, self.runtime.get_monotonic_time());
@@ -251,16 +288,6 @@ impl Link {
 
     pub fn charge_download(&self, size: u64) {
         self.pacer.lock().charge_download(size, self.runtime.get_monotonic_time());
-    }
-
-    /// Waits until the window has room for a download.
-    pub async fn admit_download(
-        &self,
-        class: TrafficClass,
-        fairness_key: u64,
-        size: u64,
-    ) -> TransferPermit<'_> {
-        self.download_queue.acquire_permit(class, fairness_key, size).await
     }
 
     pub fn export_gauges(&self) {
