@@ -3,12 +3,22 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{create_corruption_error, get_serialized_size};
+use crate::envelope::{
+    create_corruption_error, decode_payload_with_fields, get_serialized_size, serialize_after,
+};
 use crate::hash::hash_bytes;
+use crate::record::{decompress_value, encode_compressed};
 use crate::validation::decode_layer_length;
-use crate::{DatabaseEntry, DatabaseName, FormatError, LayerRef, PackId, StoredFormat};
+use crate::{
+    DatabaseEntry, DatabaseName, FormatError, LayerRef, PackId, Record, StoredFormat,
+    decode_extensible,
+};
+
+/// Of a record.
+const CATALOG_ENTRY_TAG: u32 = 7;
 
 /// An entry in a block is *superseded* if `Manifest::databases` or `deleted` has its name, and *current* otherwise.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +84,20 @@ impl CatalogBlockRef {
             return Err(create_corruption_error("the catalog block is not sorted by name"));
         }
         Ok(entries)
+    }
+}
+
+impl Record {
+    /// Encodes a `Change::Unchanged` with the `entry` that the catalog has for its database.
+    pub fn encode_with_catalog_entry(&self, entry: &DatabaseEntry) -> Bytes {
+        encode_compressed(&(self, CATALOG_ENTRY_TAG, serialize_after(&[], entry)))
+    }
+
+    /// Returns that entry, if the encoded `Change::Unchanged` has one.
+    pub fn decode_catalog_entry(bytes: &[u8]) -> Result<Option<DatabaseEntry>, FormatError> {
+        let (true, serialized) = decompress_value(bytes)? else { return Ok(None) };
+        let (_, [field]): (Self, _) = decode_payload_with_fields(&serialized, [CATALOG_ENTRY_TAG])?;
+        field.map(decode_extensible).transpose()
     }
 }
 

@@ -175,6 +175,10 @@ impl Shard {
 
     /// Appends the database's commits to the log, in order, up to the first that is still uploading.
     pub(crate) fn log_ready_commits(&self, state: &mut ShardState, name: &DatabaseName) {
+        let first_commit = state.contents.databases.get(name).and_then(|d| d.unlogged.front());
+        let Some(first_commit) = first_commit.filter(|commit| !commit.is_uploading) else { return };
+        let unix_time_ms = first_commit.unix_time_ms;
+        self.log_catalog_entry(state, name, unix_time_ms);
         let ShardState { contents, positions, .. } = state;
         let Some(database) = contents.databases.get_mut(name) else { return };
         while let Some(commit) = database.unlogged.pop_front_if(|commit| !commit.is_uploading) {

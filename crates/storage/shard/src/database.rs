@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use flotilla_budget::{Account, Charge, WriteBudget};
-use flotilla_format::{DatabaseEntry, DatabaseMetadata, Lsn, Payload, Receipt};
+use flotilla_format::{DatabaseEntry, DatabaseMetadata, Lsn, Payload, Receipt, Sequence};
 use flotilla_pages::{PackSet, Version, VersionSummary};
 use tokio::sync::oneshot;
 
@@ -39,6 +39,9 @@ pub(crate) struct Database {
     pub unlogged: VecDeque<UnloggedCommit>,
     /// The record that created or last configured the database.
     pub metadata_lsn: Lsn,
+    /// A snapshot with this record has all that this owner has logged for the database, apart from its creation and
+    /// its usage. Inherited records are in the first snapshot, which precedes any compaction.
+    pub last_sequence: Sequence,
     /// The state in the stored snapshot, or at its creation or its last `Change::Replace`. It has no changed pages.
     pub stored: Version,
     /// Its part of the shard's `Backlog`.
@@ -60,6 +63,7 @@ impl Database {
             logged: VecDeque::new(),
             unlogged: VecDeque::new(),
             metadata_lsn: Lsn::ZERO,
+            last_sequence: Sequence::ZERO,
             account,
             sync: None,
         };

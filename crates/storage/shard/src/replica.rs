@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use flotilla_budget::{Charge, Kind, WriteBudget};
 use flotilla_format::{
-    DatabaseName, FormatError, InheritedLog, LogEntry, LostRecords, Manifest, Payload, Record,
-    Sequence, ShardId,
+    Change, DatabaseName, FormatError, InheritedLog, LogEntry, LostRecords, Manifest, Payload,
+    Record, Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, get_max_record_bytes, read_record_bytes};
 use flotilla_pages::{PackSet, PageError, PageStore};
@@ -153,7 +153,8 @@ impl Replica {
         entries: Vec<LogEntry>,
         mut reservation: Charge,
     ) -> Result<ControlFlow<u64>, PageError> {
-        self.load_changed_databases(&entries).await?;
+        // The records of an owner can replace an unreadable block. Otherwise they read it again, and fail.
+        let has_all_blocks = self.load_changed_databases(&entries).await.is_ok();
         let store = &self.store;
         let blobs: Vec<_> = (entries.iter())
             .filter(|entry| !matches!(entry.payload, Payload::Inline(_)))
@@ -192,7 +193,16 @@ impl Replica {
                 let entry = LogEntry { payload: Payload::Inline(bytes.clone()), ..entry };
                 entries.add_entry(record.unix_time_ms, entry);
             }
-            if !is_inline {
+            let is_loaded = match (&record.change, has_all_blocks) {
+                (Change::Usage { .. }, _) => true,
+                (_, true) => is_inline,
+                // After a repair, a record may describe a later catalog than that of the manifest.
+                (_, false) => {
+                    entry.sequence > lost.last_sequence
+                        && self.contents.load_from_record(&self.packs, &record, &bytes)?
+                }
+            };
+            if !is_loaded {
                 self.contents
                     .load_databases(&self.packs, Some([record.name.clone()].into()))
                     .await?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_format::{
     Change, DatabaseId, DatabaseMetadata, DatabaseName, DatabaseSettings, Epoch, LayerRef,
     LogEntry, Lsn, Manifest, Payload, Receipt, Record, Restrictions, Sequence, ShardId,
@@ -355,7 +356,20 @@ impl Shard {
 
     /// Unlike after `log_change`, the database's requests do not wait for the record.
     pub(crate) fn log_record(&self, state: &mut ShardState, record: Record) -> Lsn {
+        if !matches!(record.change, Change::Usage { .. }) {
+            self.log_catalog_entry(state, &record.name, record.unix_time_ms);
+        }
         let bytes = record.encode();
+        self.append_record(state, record, bytes)
+    }
+
+    /// `bytes` are the encoding of `record`.
+    pub(crate) fn append_record(
+        &self,
+        state: &mut ShardState,
+        record: Record,
+        bytes: Bytes,
+    ) -> Lsn {
         (state.contents.apply_record(&self.packs, record, bytes.len(), None))
             .expect("the change was validated under the same lock");
         let sequence = state.contents.sequence;

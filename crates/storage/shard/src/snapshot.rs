@@ -236,13 +236,13 @@ impl Shard {
     ) {
         let results = self.compaction.get_results().unwrap_or_default();
         let supersede_entries = move |shard: &Self| {
-            let catalog = &shard.state.lock().contents.catalog;
-            results.supersede_entries(catalog, &mut manifest);
-            catalog.remove_superseded_bytes(&mut manifest);
-            (manifest, results)
+            let contents = &mut shard.state.lock().contents;
+            results.supersede_entries(&contents.catalog, &mut manifest);
+            contents.catalog.remove_superseded_bytes(&mut manifest);
+            (results.begin_publication(contents, manifest.checkpoint), manifest, results)
         };
-        let (mut manifest, results) = self.run_in_foreground(supersede_entries).await;
-        results.apply_to_manifest(&mut manifest);
+        let (kept_names, mut manifest, results) = self.run_in_foreground(supersede_entries).await;
+        results.apply_to_manifest(&mut manifest, &kept_names);
         manifest.pack_sizes = list_pack_sizes(&self.packs, &manifest);
         manifest.packs_to_purge.clone_from(&stored.manifest.packs_to_purge);
         self.update_packs_to_purge(&mut manifest, has_deletion, !results.is_empty());

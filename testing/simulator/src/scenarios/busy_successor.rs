@@ -3,12 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use flotilla_format::DatabaseName;
 use flotilla_format::keys::format_pack_prefix;
+use flotilla_format::{DatabaseName, ShardId};
 use futures::future::{join_all, try_join_all};
 
 use super::damaged_objects::execute_sql;
-use super::script::{run_script, wait_for_condition};
+use super::script::{run_script, wait_for_condition, wait_for_match};
 use super::write_budget::create_row_databases;
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase};
@@ -18,11 +18,11 @@ use crate::failure::{Failure, require};
 const TIMEOUT: Duration = Duration::from_secs(5);
 const SNAPSHOT_PERIOD: Duration = Duration::from_secs(10);
 
-/// The clients of one large database leave while its downloads hang: all of them, or only those of several blocks.
+/// The clients of one large database leave while its downloads hang: those of any whole block, or only of several.
 pub async fn run_beside_scans() -> Result<(), Failure> {
     const ROW_COUNT: usize = 12_000;
     let min_hanging_bytes = random::choose_item(&[20_000, 40_000]);
-    run_on_cold_nodes(async |cluster, Tenants { survivors, orphans }| {
+    run_with_two_shards(async |cluster, Tenants { survivors, orphans }| {
         let large = &survivors[0];
         let insert = format!(
             "INSERT INTO t SELECT randomblob(3900) FROM generate_series(1, {})",
@@ -33,7 +33,7 @@ pub async fn run_beside_scans() -> Result<(), Failure> {
         }
         restart_with_empty_caches(cluster).await?;
         let shard = large.get_shard(cluster.config.shard_count);
-        execute_sql(cluster, large, "SELECT rowid FROM t WHERE rowid % 1 AND rowid = 1").await?;
+        execute_sql(cluster, large, "SELECT rowid FROM t WHERE rowid = 1").await?;
         let prefix = format_pack_prefix(shard);
         let hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
             request.is_request_for(Method::Get, &prefix)
@@ -53,7 +53,7 @@ pub async fn run_beside_scans() -> Result<(), Failure> {
 
 /// The blobs of many commits hang on the sealer, while its probes succeed.
 pub async fn run_beside_uploads() -> Result<(), Failure> {
-    run_on_cold_nodes(async |cluster, Tenants { survivors, orphans }| {
+    run_with_two_shards(async |cluster, Tenants { survivors, orphans }| {
         let shard = survivors[0].get_shard(cluster.config.shard_count);
         let _hang = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
             request.is_real_upload("blobs/")
@@ -68,13 +68,38 @@ pub async fn run_beside_uploads() -> Result<(), Failure> {
     .await
 }
 
+/// A node dies while a new one downloads its records for a move, and those downloads are late.
+pub async fn run_beside_refill() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(2, 4, 1);
+    config.node.snapshot_period = 10 * SNAPSHOT_PERIOD;
+    run_script(config, async |cluster| {
+        cluster.machines[0].shut_down().await;
+        let names = create_row_databases(cluster, 16).await?;
+        let write_all =
+            |sql| try_join_all(names.iter().map(move |(name, _)| execute_sql(cluster, name, sql)));
+        for _ in 0..24 {
+            write_all("INSERT INTO t VALUES (randomblob(50000))").await?;
+        }
+        sleep(Duration::from_secs(2)).await;
+        // Only a move reads more than 64 KiB in one request.
+        let late_reads = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            request.is_request_for(Method::Get, "segments/") && request.download_bytes > 100_000
+        });
+        cluster.machines[0].start();
+        wait_for_match(&late_reads).await?;
+        cluster.machines[1].kill();
+        require_commits(write_all("INSERT INTO t VALUES (1)")).await
+    })
+    .await
+}
+
 /// The databases of each of the two shards.
 struct Tenants {
     survivors: Vec<DatabaseName>,
     orphans: Vec<DatabaseName>,
 }
 
-async fn run_on_cold_nodes(
+async fn run_with_two_shards(
     script: impl AsyncFnOnce(&Rc<Cluster>, Tenants) -> Result<(), Failure>,
 ) -> Result<(), Failure> {
     let mut config = ClusterConfig::new(2, 2, 1);
@@ -103,7 +128,7 @@ async fn restart_with_empty_caches(cluster: &Cluster) -> Result<(), Failure> {
 /// Kills the node that does not own `surviving_shard`, with records in a segment and in its last slots.
 async fn take_over(
     cluster: &Cluster,
-    surviving_shard: flotilla_format::ShardId,
+    surviving_shard: ShardId,
     orphans: &[DatabaseName],
 ) -> Result<(), Failure> {
     let write_all =
@@ -115,7 +140,12 @@ async fn take_over(
     let survivor = cluster.read_manifest(surviving_shard).and_then(|manifest| manifest.owner);
     let victim = cluster.machines.iter().find(|machine| machine.get_incarnation() != survivor);
     victim.expect("there are two machines").kill();
-    let writes = write_all("INSERT INTO t SELECT sum(length(hex(body))) FROM t");
+    require_commits(write_all("INSERT INTO t SELECT sum(length(hex(body))) FROM t")).await
+}
+
+async fn require_commits<T>(
+    writes: impl Future<Output = Result<T, String>>,
+) -> Result<(), Failure> {
     let result = run_with_timeout(TIMEOUT, writes).await;
     result.ok_or_else(|| format!("some orphans did not commit within {TIMEOUT:?}"))??;
     Ok(())

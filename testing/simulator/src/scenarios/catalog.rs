@@ -180,7 +180,9 @@ pub async fn run_takeover_with_damaged_blocks() -> Result<(), Failure> {
         invert_block_bytes();
         check_databases(&cluster, &models).await?;
     }
-    // The errors above were expected.
+    // It checks the catalog's live bytes. `Cluster::verify` would refuse the errors above.
+    cluster.machines[0].kill();
+    sleep(Duration::from_secs(1)).await;
     cluster.read_files_from_bucket().await.map(drop)
 }
 

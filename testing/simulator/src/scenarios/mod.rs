@@ -427,6 +427,8 @@ pub enum Scenario {
     TakeoverBesideAbandonedScans,
     /// A node dies while the uploads of large commits hang on its sealer.
     TakeoverBesideHangingUploads,
+    /// A node dies while its successor prepares moves of its shards.
+    TakeoverBesideRefill,
     /// A revoked token continues its transaction at a live owner.
     ReadAfterRevocation,
     /// The same at an owner that was replaced while its clock stood still. It fails, which is a known issue.
@@ -1008,6 +1010,7 @@ impl Scenario {
             Self::TransfersOfKilledNode => abandoned_work::run_transfers_of_killed_node().await,
             Self::TakeoverBesideAbandonedScans => busy_successor::run_beside_scans().await,
             Self::TakeoverBesideHangingUploads => busy_successor::run_beside_uploads().await,
+            Self::TakeoverBesideRefill => busy_successor::run_beside_refill().await,
             Self::TakeoverBesideAbandonedFetches => {
                 abandoned_work::run_takeover_beside_abandoned_fetches().await
             }

@@ -5,6 +5,7 @@ mod history;
 mod limited_links;
 mod log_stores;
 mod planned_moves;
+mod takeovers;
 
 use std::num::NonZeroUsize;
 
@@ -1019,26 +1020,6 @@ fn records_of_one_busy_database_do_not_block_its_takeover() {
 #[test]
 fn read_is_not_older_than_an_earlier_export_from_the_bucket() {
     assert_seeds_pass(Scenario::ReadAfterBucketExport, 6);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a full node of an old release exceeds the inherited limit")]
-fn takeover_from_a_full_node_of_an_older_release_waits_for_no_snapshot() {
-    let failure_count = count_failures(Scenario::TakeoverFromOlderRelease, 2, "some databases of");
-    assert_eq!(
-        failure_count, 0,
-        "known issue: a full node of an old release exceeds the inherited limit"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: moves use the inherited limit that a takeover needs")]
-fn takeover_after_moves_waits_for_no_snapshot() {
-    let failure_count = count_failures(Scenario::TakeoverAfterMoves, 2, "some databases of");
-    assert_eq!(
-        failure_count, 0,
-        "known issue: moves use the inherited limit that a takeover needs"
-    );
 }
 
 #[test]

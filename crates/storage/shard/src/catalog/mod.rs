@@ -5,6 +5,7 @@
 
 mod leases;
 mod listing;
+mod logged_entries;
 mod rewrite;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,6 +70,12 @@ fn read_blocks<'a>(
     stream::iter(indexes).map(read_block).buffered(MAX_CONCURRENT_BLOCK_READS)
 }
 
+/// Returns whether `entry` has the last logged state of `database`, apart from its usage.
+fn describes_state(entry: &DatabaseEntry, database: &Database) -> bool {
+    entry.metadata == DatabaseMetadata { usage: entry.metadata.usage, ..database.metadata }
+        && entry.transaction_id == database.get_logged_version().transaction_id
+}
+
 /// What an owner or a replica knows of the catalog.
 pub(crate) struct LoadedCatalog {
     /// Those of the stored manifest.
@@ -76,6 +83,8 @@ pub(crate) struct LoadedCatalog {
     /// The entries that are current in the stored manifest, and whose databases have been loaded. Those may have
     /// been changed or deleted since.
     entries: BTreeMap<DatabaseName, DatabaseEntry>,
+    /// Those of the rewrite whose manifest is being stored.
+    pending_changes: Option<Arc<CatalogChanges>>,
     /// As of the last logged record. It has every deleted name that a block or a running rewrite may have.
     pub deleted: BTreeSet<DatabaseName>,
     leases: BTreeMap<DatabaseName, DatabaseLease>,
@@ -92,6 +101,7 @@ impl LoadedCatalog {
         Self {
             blocks: catalog.blocks.iter().map(open_block).collect(),
             entries: BTreeMap::new(),
+            pending_changes: None,
             deleted: catalog.deleted.iter().cloned().collect(),
             leases: BTreeMap::new(),
             use_count: 0,
@@ -108,10 +118,7 @@ impl LoadedCatalog {
 
     /// Returns whether the catalog has the last logged state of `database` apart from its usage, so that no manifest needs to.
     pub fn has_state(&self, name: &DatabaseName, database: &Database) -> bool {
-        self.entries.get(name).is_some_and(|entry| {
-            entry.metadata == DatabaseMetadata { usage: entry.metadata.usage, ..database.metadata }
-                && entry.transaction_id == database.get_logged_version().transaction_id
-        })
+        self.entries.get(name).is_some_and(|entry| describes_state(entry, database))
     }
 
     /// Stops counting the layers of the entries that `manifest` is the first to supersede.
@@ -196,6 +203,7 @@ impl ShardContents {
         self.load_blocks(packs, indexes.collect(), |name| range.contains(name)).await
     }
 
+    /// If some blocks are unreadable, it loads the others, and returns an error.
     pub async fn load_blocks(
         &mut self,
         packs: &PackSet,
@@ -203,14 +211,16 @@ impl ShardContents {
         is_selected: impl Fn(&DatabaseName) -> bool,
     ) -> Result<(), PageError> {
         let blocks = self.catalog.blocks.clone();
-        let mut reads = read_blocks(&blocks, indexes, packs);
+        let (mut reads, mut first_error) = (read_blocks(&blocks, indexes, packs), None);
         while let Some(entries) = reads.next().await {
-            for entry in entries? {
+            for entry in
+                entries.map_err(|error| first_error.get_or_insert(error)).unwrap_or_default()
+            {
                 if is_selected(&entry.name) {
                     self.load_entry(packs, entry);
                 }
             }
         }
-        Ok(())
+        first_error.map_or(Ok(()), Err)
     }
 }

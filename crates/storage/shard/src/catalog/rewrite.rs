@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flotilla_format::{
-    CatalogBlock, CatalogBlockRef, DatabaseEntry, DatabaseName, Manifest, PackId, StoredFormat,
-    UsageTotals,
+    CatalogBlock, CatalogBlockRef, DatabaseEntry, DatabaseName, Manifest, PackId, Sequence,
+    StoredFormat, UsageTotals,
 };
 use flotilla_pages::PackWriter;
 use flotilla_store::TrafficClass;
@@ -29,18 +29,36 @@ pub(crate) type CatalogChanges = BTreeMap<DatabaseName, Option<DatabaseEntry>>;
 /// Stored blocks that have `changes` and `usage`.
 pub(crate) struct CatalogRewrite {
     blocks: Arc<[Block]>,
-    changes: CatalogChanges,
+    changes: Arc<CatalogChanges>,
     usage: UsageTotals,
 }
 
 impl CatalogRewrite {
-    /// `manifest` may be later than that of `changes`. It keeps the databases that have changed since.
-    pub fn apply_to_manifest(&self, manifest: &mut Manifest) {
+    /// Returns the databases of `changes` that must stay in a manifest with `checkpoint`, because they have later
+    /// records. Each further record of the others follows a copy of its entry.
+    pub fn begin_publication(
+        &self,
+        contents: &mut ShardContents,
+        checkpoint: Sequence,
+    ) -> BTreeSet<DatabaseName> {
+        contents.catalog.pending_changes = Some(self.changes.clone());
+        let has_later_record = |entry: &&DatabaseEntry| {
+            contents.databases.get(&entry.name).is_none_or(|database| {
+                database.metadata.id != entry.metadata.id || database.last_sequence > checkpoint
+            })
+        };
+        let entries = self.changes.values().flatten();
+        entries.filter(has_later_record).map(|entry| entry.name.clone()).collect()
+    }
+
+    /// `manifest` may be later than that of `changes`. It keeps `kept_names`, and the databases that have changed since.
+    pub fn apply_to_manifest(&self, manifest: &mut Manifest, kept_names: &BTreeSet<DatabaseName>) {
         let catalog = &mut manifest.catalog;
         catalog.blocks = self.blocks.iter().map(|block| block.reference.clone()).collect();
         catalog.deleted.retain(|name| !self.has_removed(name));
         let is_moved = |entry: &mut DatabaseEntry| {
             self.changes.get(&entry.name).is_some_and(|change| change.as_ref() == Some(entry))
+                && !kept_names.contains(&entry.name)
         };
         for entry in manifest.databases.extract_if(.., is_moved) {
             catalog.add_live_bytes(&entry);
@@ -61,7 +79,7 @@ impl CatalogRewrite {
             }
         }
         let catalog = &mut contents.catalog;
-        catalog.blocks = self.blocks.clone();
+        (catalog.blocks, catalog.pending_changes) = (self.blocks.clone(), None);
         catalog.deleted.retain(|name| !self.has_removed(name));
         let entries = self.changes.values().flatten();
         catalog.entries.extend(entries.map(|entry| (entry.name.clone(), entry.clone())));
@@ -166,7 +184,7 @@ impl Shard {
         }
         blocks.extend_from_slice(&old_blocks[next_index..]);
         metrics::counter!("flotilla_catalog_changes_total").increment(applied.len() as u64);
-        Some(CatalogRewrite { blocks: blocks.into(), changes: applied, usage })
+        Some(CatalogRewrite { blocks: blocks.into(), changes: applied.into(), usage })
     }
 
     /// Loads some of the databases with a layer in `sparse_packs`, so that their layers can be moved. It searches

@@ -166,6 +166,7 @@ impl Shard {
         let databases = state.contents.databases.iter().map(|(name, database)| StoredDatabase {
             name: name.clone(),
             version: database.stored.clone(),
+            last_sequence: database.last_sequence,
             idle_periods: now_ms.abs_diff(database.metadata.last_commit_at_ms) as f64 / period_ms,
         });
         databases.collect()
@@ -180,8 +181,12 @@ impl Shard {
     ) -> CatalogChanges {
         let entries = Vec::from_iter(manifest.databases.iter().filter(|entry| {
             let index = databases.binary_search_by(|database| database.name.cmp(&entry.name));
-            index.is_ok_and(|index| databases[index].is_ready_for_catalog())
-                && !excluded_ids.contains(&entry.metadata.id)
+            index.is_ok_and(|index| {
+                let database = &databases[index];
+                database.is_ready_for_catalog()
+                    && database.version.database_id == entry.metadata.id
+                    && database.last_sequence <= manifest.checkpoint
+            }) && !excluded_ids.contains(&entry.metadata.id)
         }));
         let deleted = &manifest.catalog.deleted;
         let min_count = (self.context.config.catalog_block_bytes / BLOCK_BYTES_PER_CHANGE).max(1);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flotilla_format::{DatabaseId, DatabaseName, Manifest, PackId};
+use flotilla_format::{DatabaseId, DatabaseName, Manifest, PackId, Sequence};
 use flotilla_pages::{Merge, Version};
 
 use super::compactor::{Allowances, LayerStatistics, Reason};
@@ -23,6 +23,8 @@ const IDLE_PERIODS: f64 = 1.5;
 pub(super) struct StoredDatabase {
     pub name: DatabaseName,
     pub version: Version,
+    /// See `Database::last_sequence`.
+    pub last_sequence: Sequence,
     /// The snapshot periods since its last commit.
     pub idle_periods: f64,
 }

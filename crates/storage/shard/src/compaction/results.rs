@@ -1,13 +1,14 @@
 //! Puts what a compaction has stored in a manifest, and then in the shard's databases.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flotilla_format::{DatabaseName, Manifest};
+use flotilla_format::{DatabaseName, Manifest, Sequence};
 use flotilla_pages::{Replacement, Version};
 
 use crate::Shard;
 use crate::catalog::{CatalogRewrite, DatabaseLease, LoadedCatalog};
+use crate::contents::ShardContents;
 
 #[derive(Default)]
 pub(crate) struct CompactionResults {
@@ -30,15 +31,25 @@ impl CompactionResults {
         manifest.databases.sort_by(|left, right| left.name.cmp(&right.name));
     }
 
+    /// See `CatalogRewrite::begin_publication`.
+    pub fn begin_publication(
+        &self,
+        contents: &mut ShardContents,
+        checkpoint: Sequence,
+    ) -> BTreeSet<DatabaseName> {
+        let rewrite = self.catalog.as_ref();
+        rewrite.map(|rewrite| rewrite.begin_publication(contents, checkpoint)).unwrap_or_default()
+    }
+
     /// It leaves `Manifest::pack_sizes` to the caller.
-    pub fn apply_to_manifest(&self, manifest: &mut Manifest) {
+    pub fn apply_to_manifest(&self, manifest: &mut Manifest, kept_names: &BTreeSet<DatabaseName>) {
         for entry in &mut manifest.databases {
             for replacement in self.replacements.get(&entry.name).into_iter().flatten() {
                 replacement.apply_to_entry(entry);
             }
         }
         if let Some(rewrite) = &self.catalog {
-            rewrite.apply_to_manifest(manifest);
+            rewrite.apply_to_manifest(manifest, kept_names);
         }
     }
 

@@ -149,6 +149,7 @@ impl Shard {
             let receipt = record.receipt.expect("the record has the receipt");
             state.get_database(&record.name, database_id)?;
             self.check_receipt_limit(&state, &record.name, &receipt)?;
+            self.log_catalog_entry(&mut state, &record.name, unix_time_ms);
             state.contents.receipts.insert(receipt);
             state.contents.sequence += 1;
             let sequence = state.contents.sequence;
