@@ -40,8 +40,18 @@ With a retention of 2 or 8 s and no grace period, records expire before a stalle
 A claim keeps the last replayed records for the archive, which could otherwise read them only from the main bucket. The limit was 4 MiB a shard, which one busy database passes between two chunks.
 It is now the spare half of the archive's buffer, and `main-bucket-loss-after-large-replay` failed without that. No budget counts these records during the replay, but they are at most the failed node's last 10 s.
 
-Records that a snapshot has passed are not replayed. A snapshot starts a chunk at once, so those are unarchived only if the archive was stalled. Reading them before the shard serves would let the archive delay a takeover,
-so `main-bucket-loss-after-large-takeover` still fails.
+Records that a snapshot has passed are not replayed. A snapshot starts a chunk at once, so those are unarchived only if the archive was stalled. The successor read them from the history, up to 5 s after its claim, and never finished if the main bucket was lost by then.
+
+| Option | Verdict |
+|---|---|
+| Read the history at once | It shortens the window, and leaves it open |
+| Skip the records, and archive the later ones | The busy databases, which have the skipped records, stay as they were |
+| Postpone snapshots while the archive is stalled | Commits would wait for the archive at the write budget |
+| Record the archive's position in the manifest, and read the history in the claim | A chunk is usually in flight when a manifest is written, so most takeovers would read the history, with five round trips and no shared index |
+| **Record it in the node record, and keep the later segments there** | Chosen. The position is a second old, and the claim reads those sections beside its replay, through the same indexes |
+
+The position also replaces the guess that the archive has all but the last 10 s. A log gives the records up after 160 groups of segments, or once its own buffer is full, since even their owner would then need the main bucket.
+A claim waits at most 1 s for them. It reads nothing more unless the archive is behind a checkpoint. Without a history, the same records close the gaps that takeovers left there.
 
 ## A fork and its source
 

@@ -43,9 +43,24 @@ The first version let `--adopt-log-stores` take buckets that the node did not ev
 A cluster makes one PUT a second to the main bucket and to each log bucket, about $22 a month at the prices in the manual, and each other node one GET every 2 s. Without log buckets, there are two PUTs and a deletion a second while any node commits, and none while all are idle.
 With log stores, a start beside running nodes takes up to 1 s longer, and the first after a crash of all nodes 3 s. A change of all log stores after a full stop leaves garbage in the old ones.
 
+## Modification times
+
+A copy with the original's name, while the original has not run since, has the same content as the original behind another endpoint. So has a backup that was put back. Only the store's `Last-Modified` differs, which no S3 request can set.
+
+| Option | Verdict |
+|---|---|
+| Compare an object's time with the node's clock at its write | A retry, a pause or a wrong clock looks like a copy, so it needs a margin of minutes |
+| Compare the ages of `generation` in the main and the log buckets | No stored state, but it misses a copy within seconds of the stop |
+| Also require another endpoint | A backup that is put back would keep its archive, which it must not continue anyway |
+| **Read the time back, store it, and compare exactly** | Chosen |
+
+`origin` is never rewritten, so it exposes every full copy. A tool that skips unchanged objects leaves it alone, so each marker also has the time of its generation. That fails only for a backup from between those two writes.
+A starting node stores the evidence as the *copy time*, which then counts as a part of the bucket's name, and shifts [libSQL's generations](libsql-frame-numbers.md#an-older-copy-of-the-bucket). A missing object, or a store without the header, is no evidence.
+
+It costs a cluster one more GET a second, or three with log buckets. A tool that rewrites objects in place, say to change their encryption, makes the next start need `--adopt-log-stores` or `--adopt-archive`.
+
 ## What cannot be told apart
 
-- A copy with the original's name, while the original has not run since, equals the original behind another endpoint. With the same log stores, it takes them, and the original is then refused. With new ones, it deletes nothing, but seals the logs of killed nodes.
-  `namesake_writes_nothing_to_the_log_buckets_of_a_stopped_original` is expected to fail.
+- A copy with the original's name and modification times, such as a snapshot of the store's disks, while the original has not run since. With the same log stores, it takes them, and the original is then refused. With new ones, it deletes nothing, but seals the logs of killed nodes.
+  Every response to it equals that to the original, so `namesake_with_equal_times_writes_nothing_to_the_log_buckets_of_a_stopped_original` is expected to fail.
 - A copy of an idle 0.5.0 cluster that names the same log stores equals its upgrade after a kill, since an idle node of that release writes nothing there.
-- Without log stores or an archive, a bucket that is restored exactly equals that bucket at the time of its backup.

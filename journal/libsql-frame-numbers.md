@@ -41,4 +41,14 @@ Beginning a generation instead would rotate those of a small busy database every
 A replica of the lost history sends `GET /sync/G/N`, and so does one of the kept history. The client has no cookie, no validator and no field for a larger position, and it forgets redirects.
 So only the owner's knowledge that history was lost can help, which a `repair` and a recovery record, and a copy by another tool does not.
 
-An object's `Last-Modified` could show a copy. But `aws s3 sync` skips unchanged objects, and replication and disk snapshots keep the time. It would also invalidate every replica after an intended move to another bucket. Not built.
+| Option | Result |
+|---|---|
+| Larger random steps between generations | The client asks for each number in turn, so a collision of 1 in 4,096 costs 4,096 requests after each move |
+| Numbers from the clock | The same, for each minute that a generation has lasted |
+| Random padding as further bits | 4 KiB for each step, and many replicas soon use every count |
+| Invalidate all replicas at each start of a stopped cluster | That is each restart of a single node |
+| **[Modification times](bucket-generation.md#modification-times)** | Chosen. They were first rejected because `aws s3 sync` skips unchanged objects, but it cannot skip `generation` |
+
+The copy time shifts all generations, as a recovery does. So an intended move to another bucket invalidates libSQL's replicas too: a node cannot know that the original has not run since.
+
+A disk snapshot keeps the times, and a backup of 0.5.0 has recorded none. Server and replica then send what they would without a rollback, so `replica_gets_every_page_or_an_error_from_a_copy_that_no_time_exposes` is expected to fail.

@@ -20,12 +20,13 @@ A copy at another endpoint can have the original's name, and an archive of 0.5.0
 | **Archive nothing while a node writes reports, but no heartbeats to this bucket** | Chosen. It delays only the archive |
 
 A node that has lost the main bucket does that too, with log stores. So the refusal is final only if that node's log is sealed or unknown here.
-A namesake of a *stopped* original still passes, since it equals a backup that was put back. The original's owners then [find its objects foreign](archive-continued-from-a-copy.md), and a recovery exits with 4.
+A namesake of a *stopped* original is exposed by its [modification times](../bucket-generation.md#modification-times) (`namesake-with-archive`). If it has the original's, that one's owners [find its objects foreign](archive-continued-from-a-copy.md), and a recovery exits with 4.
 
 ## Two gaps in that fix
 
 Another independent model tester found both on real processes.
 
 - A node with `--store-is-copy` named the archive of a *stopped* 0.5.0 after its copy. The original's recovery then had the copy's rows, and its upgrade was refused. Such a node now refuses an archive without a name (`copy-with-unnamed-archive`).
-  A copy that starts without that option still takes it, since it equals the original after a move.
+  Without that option, it refuses one whose `timeline` is over 2 s older than its own, since 0.5.0 wrote the main bucket's first (`undeclared-copy-with-unnamed-archive`). Each age is by its own store's clock.
+  A cluster that has moved under 0.5.0 therefore needs `--adopt-archive` once.
 - `--adopt-archive` was dropped if the archive did not answer within 2 s, and the cluster never archived. With either option, a start now waits 30 s for the archive, and then fails (`archive-adoption-during-outage`).

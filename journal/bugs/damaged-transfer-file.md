@@ -15,3 +15,8 @@ The command line still trusts the disk of its own machine, where the input or th
 **Tests.** `damage_to_a_temporary_file_fails_its_transfer` and `damage_is_not_attributed_to_the_input` failed before. `read_returns_the_written_bytes_or_fails` is a property test.
 
 **Cost.** 1 MiB of memory for each GiB, and one XXH3 of each block that is written or read. In single runs on a loaded machine, dumps with small pages or savepoints took up to twice the CPU time.
+
+## A failed read
+
+An independent model tester found that one `EIO` from the node's disk still gave `TRANSFER_INVALID`, in 35 of 600 dumps. Only a wrong hash was remembered, and SQLite reports a failed read as corruption.
+The first failure is now remembered too. The test is `failed_read_is_reported_afterwards`.

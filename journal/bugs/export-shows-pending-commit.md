@@ -8,7 +8,10 @@ Found by an independent model audit, as an expected failure that no page listed.
 
 **Test.** `read_is_not_older_than_an_earlier_export_from_the_bucket`, which was that expected failure.
 
-**Still open.** If the owner is silent and nobody seals it, the export must keep the last entries, which may be acknowledged. A paused owner can lack one for a moment after it resumes. And without one log bucket, a batch in only one of the others may be acknowledged, or may be discarded by a later sealer.
-Only a write could decide that, and an export has read access alone. `takeover_discards_no_commit_of_an_export_without_one_log_bucket` is expected to fail.
+**Without one log bucket,** a batch in only one of the others may be acknowledged, or may be discarded by a later sealer. Omitting it or refusing the export would break the promise in the first case, which is the loss of a zone.
+So if the owner is silent and nobody seals it, the export copies that batch to the other bucket. That equals a late upload by the owner, which the protocol allows at any time. The test is `takeover_discards_no_commit_of_an_export_without_one_log_bucket`.
 
-**Cost.** An export starts up to 2 s later beside a busy node, and 5 s after a kill of all nodes.
+**Still open** with read-only credentials: every response is the same in both cases, and only a write can decide. The export warns, and `takeover_discards_no_commit_of_a_read_only_export_without_one_log_bucket` is expected to fail.
+A paused owner can also lack a last entry for a moment after it resumes.
+
+**Cost.** An export starts up to 2 s later beside a busy node, 5 s after a kill of all nodes, and 5 s more if that write is refused.

@@ -164,6 +164,8 @@ pub enum HistoryOperation {
     BeginExport(EarlierState),
     /// Replies with the `Info` of the last deleted database of the name, or of the one with `id`.
     DescribeDeleted { id: Option<DatabaseId> },
+    /// Replies with the `Info` of the present database of the name, or else of the last deleted one.
+    DescribeLast,
     /// Like `Operation::BeginImport`, for a database that exists.
     BeginRestore { page_size: u32 },
     /// Replaces the pages of database `id` with those of the import, in one commit, and replies with `Info`.

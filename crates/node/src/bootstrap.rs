@@ -15,6 +15,7 @@ use flotilla_store::{ObjectError, Store, StoreBackends, check_store, decode_obje
 use futures::future::{join_all, try_join_all};
 
 use crate::generation::find_later_marker;
+use crate::origin::record_origin;
 
 const SHARD_COUNT_RANGE: RangeInclusive<u32> = 1..=1 << 20;
 const MANIFESTS_PER_STEP: usize = 128;
@@ -49,7 +50,9 @@ pub async fn open_cluster(
         if let Some(key) = find_newer_object(&store).await {
             return Err(StartError(describe_newer_object(&key)));
         }
-        read_or_initialize(&store, shard_count).await
+        let cluster = read_or_initialize(&store, shard_count).await?;
+        record_origin(&store).await;
+        Ok(cluster)
     };
     runtime.run_until_dropped(Pool::Background, opening).await
 }

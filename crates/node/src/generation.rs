@@ -9,11 +9,15 @@ use bytes::Bytes;
 use flotilla_format::keys::{
     GENERATION_KEY, GENERATION_MARKER_PREFIX, format_generation_marker_key, parse_key_id,
 };
-use flotilla_format::{Generation, Lsn, StoredFormat};
+use flotilla_format::{Generation, GenerationTime, Lsn, StoredFormat};
 use flotilla_log::Log;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{LogBucket, PutCondition, PutOutcome, Store, StoredObject};
 use futures::StreamExt;
+use futures::future::{OptionFuture, join};
 use futures::stream::FuturesUnordered;
+
+use crate::origin::read_copy_time;
 
 /// Some stores allow a key one write a second.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,7 +29,13 @@ const LATE_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct StoredGeneration {
     /// `None` if the object is missing or damaged.
     pub value: Option<Generation>,
+    modified_time: Option<u64>,
     condition: PutCondition,
+}
+
+/// Returns the condition of a write that replaces `object`.
+pub(crate) fn create_condition(object: Option<StoredObject>) -> PutCondition {
+    object.map_or(PutCondition::Absent, |object| PutCondition::Matches(object.version))
 }
 
 impl StoredGeneration {
@@ -36,7 +46,8 @@ impl StoredGeneration {
     fn from_object(object: Option<StoredObject>) -> Self {
         Self {
             value: object.as_ref().and_then(|object| Generation::decode(&object.bytes).ok()),
-            condition: object.map_or(PutCondition::Absent, |o| PutCondition::Matches(o.version)),
+            modified_time: object.as_ref().and_then(|object| object.modified_time),
+            condition: create_condition(object),
         }
     }
 
@@ -63,6 +74,8 @@ pub(crate) struct Generations {
     /// The number of `main`, or that of the last marker if `main` is missing or damaged. A marker precedes the log
     /// buckets too.
     main_number: u64,
+    /// See `Generation::copy_time`.
+    pub copy_time: u64,
 }
 
 impl Generations {
@@ -79,12 +92,13 @@ impl Generations {
         let reads = FuturesUnordered::from_iter(buckets.iter().map(read));
         let values: Vec<_> = reads.take(quorum_size).collect().await;
         let recorded = values.into_iter().flatten().max_by_key(|value| value.number);
-        let main = StoredGeneration::read_object(store).await;
+        let copy_time = OptionFuture::from((!buckets.is_empty()).then(|| read_copy_time(store)));
+        let (main, copy_time) = join(StoredGeneration::read_object(store), copy_time).await;
         let main_number = match &main.value {
             Some(value) => value.number,
             None => list_markers(store).await.pop().unwrap_or(0),
         };
-        Self { recorded, main, main_number }
+        Self { recorded, main, main_number, copy_time: copy_time.unwrap_or(0) }
     }
 
     /// Returns whether another main bucket has written to the log buckets since this one did.
@@ -111,6 +125,7 @@ impl Generations {
             nonce: store.get_runtime().generate_random_u64(),
             main_name: main_name.to_owned(),
             log_buckets: buckets.iter().map(|bucket| bucket.get_id()).collect(),
+            copy_time: self.copy_time,
         };
         let outcome = store.put_if(GENERATION_KEY, value.encode(), self.main.condition).await;
         let (value, is_own) = match outcome {
@@ -123,7 +138,10 @@ impl Generations {
                 (is_equivalent.then_some(other)?, false)
             }
         };
-        store.put(&format_generation_marker_key(value.number), Bytes::new()).await;
+        let stored = StoredGeneration::read_object(store).await;
+        let time = stored.modified_time.filter(|_| stored.value.as_ref() == Some(&value));
+        let marker = time.map_or_else(Bytes::new, |time| GenerationTime(time).encode());
+        store.put(&format_generation_marker_key(value.number), marker).await;
         store.enqueue_deletion(vec![format_generation_marker_key(previous_number)]);
         let write = |bucket: &Arc<LogBucket>| {
             let (store, value) = (bucket.create_store(store), value.clone());
@@ -149,6 +167,15 @@ pub(crate) async fn find_later_marker(store: &Store) -> Option<String> {
     let last_number = list_markers(store).await.pop()?;
     let generation = StoredGeneration::read_object(store).await.value?;
     (last_number > generation.number).then(|| format_generation_marker_key(last_number))
+}
+
+/// Returns the modification time of the generation, if that differs from the one which its writer has read back.
+pub(crate) async fn find_rewrite_time(store: &Store) -> Option<u64> {
+    let StoredGeneration { value, modified_time, .. } = StoredGeneration::read_object(store).await;
+    let key = format_generation_marker_key(value?.number);
+    let GenerationTime(recorded_time) = store.read_value(&key).await.ok()?.value;
+    modified_time
+        .filter(|time| *time != recorded_time && !is_mutated(Mutation::IgnoreModificationTimes))
 }
 
 /// One node advances the generation in each `RENEWAL_INTERVAL`, and the others check that it does. Without log buckets,

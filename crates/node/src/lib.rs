@@ -13,6 +13,7 @@ mod listing;
 mod log_buckets;
 mod maintenance;
 mod node;
+mod origin;
 mod overload;
 mod ownership;
 mod protocol;

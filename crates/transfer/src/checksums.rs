@@ -18,7 +18,8 @@ pub(crate) struct Checksums(RwLock<State>);
 struct State {
     size_bytes: u64,
     block_hashes: Vec<u32>,
-    damaged_offset: OnceLock<usize>,
+    /// The cause of the first failed read, which SQLite would report as a corrupt database.
+    read_error: OnceLock<String>,
 }
 
 impl Checksums {
@@ -26,7 +27,7 @@ impl Checksums {
         self.0.read().size_bytes
     }
 
-    /// Returns an error if any read has found damage.
+    /// Returns an error if any read has failed or has found damage.
     pub fn check_earlier_reads(&self) -> io::Result<()> {
         self.0.read().check_earlier_reads()
     }
@@ -97,8 +98,12 @@ impl State {
     fn read_blocks(&self, file: &impl FileExt, blocks: &mut [u8], offset: u64) -> io::Result<()> {
         let mut filled_bytes = 0;
         while filled_bytes < blocks.len()
-            && let length @ 1.. =
-                file.read_at(&mut blocks[filled_bytes..], offset + filled_bytes as u64)?
+            && let length @ 1.. = file
+                .read_at(&mut blocks[filled_bytes..], offset + filled_bytes as u64)
+                .inspect_err(|error| {
+                    self.read_error
+                        .get_or_init(|| format!("cannot read a temporary file: {error}"));
+                })?
         {
             filled_bytes += length;
         }
@@ -108,16 +113,18 @@ impl State {
             match self.block_hashes.get(index) {
                 None => block.fill(0),
                 Some(hash) if *hash == hash_block(block) => {}
-                Some(_) => drop(self.damaged_offset.set(index * BLOCK_BYTES)),
+                Some(_) => {
+                    let offset = index * BLOCK_BYTES;
+                    self.read_error
+                        .get_or_init(|| format!("a temporary file is damaged at offset {offset}"));
+                }
             }
         }
         self.check_earlier_reads()
     }
 
     fn check_earlier_reads(&self) -> io::Result<()> {
-        self.damaged_offset.get().map_or(Ok(()), |offset| {
-            Err(io::Error::other(format!("a temporary file is damaged at offset {offset}")))
-        })
+        self.read_error.get().map_or(Ok(()), |cause| Err(io::Error::other(cause.clone())))
     }
 }
 
@@ -138,6 +145,15 @@ mod tests {
 
     fn generate_size() -> impl Strategy<Value = usize> {
         prop_oneof![1..10_000_usize, (1..3_usize).prop_map(|count| count * BLOCK_BYTES)]
+    }
+
+    #[test]
+    fn failed_read_is_reported_afterwards() {
+        let (file, checksums) = (tempfile::NamedTempFile::new().unwrap(), Checksums::default());
+        let write_only_file = std::fs::File::create(file.path()).unwrap();
+        checksums.write_bytes(&write_only_file, &[1; BLOCK_BYTES], 0).unwrap();
+        checksums.read_bytes(&write_only_file, &mut [0; BLOCK_BYTES], 0).unwrap_err();
+        checksums.check_earlier_reads().unwrap_err();
     }
 
     proptest! {

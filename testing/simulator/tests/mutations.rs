@@ -128,6 +128,10 @@ define_mutation_tests! {
         IgnoreTimeReversals in RestoresAfterWrongClock violates P1Durability,
     keeping_the_time_of_a_fast_clock_is_caught:
         KeepFutureCommitTimes in RestoresAfterFastNode violates P1Durability,
+    retiring_unarchived_records_is_caught:
+        RetireUnarchivedRecords in MainBucketLossAfterLargeTakeover violates P1Durability,
+    ignoring_modification_times_is_caught:
+        IgnoreModificationTimes in NamesakeOfStoppedOriginal violates Integrity,
     ignoring_copy_marks_is_caught:
         IgnoreCopyMarks in RecoveryWithoutFork violates P1Durability,
     archiving_a_base_before_its_chunks_is_caught:

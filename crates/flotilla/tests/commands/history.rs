@@ -425,3 +425,30 @@ async fn state_at_each_time_has_exactly_the_acknowledged_commits_across_kills() 
     }
     harness.run_command("verify --store STORE").await.expect_success();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fork_at_a_time_succeeds_beside_undeletes() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    create_items(&harness, "shop", 1).await;
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    let body = json!({"timestamp": get_timestamp().to_string()});
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    let delete_and_undelete = async {
+        loop {
+            client.delete_database("shop").await.unwrap();
+            let response = client.post_json("/v1/namespaces/shop/undelete", &json!({})).await;
+            response.unwrap().require_success().unwrap();
+        }
+    };
+    let fork_repeatedly = async {
+        for index in 0..60 {
+            let path = format!("/v1/namespaces/shop/fork/fork-{index}");
+            client.post_json(&path, &body).await.unwrap().require_success().unwrap();
+        }
+    };
+    tokio::select! {
+        () = fork_repeatedly => {}
+        () = delete_and_undelete => {}
+    }
+}

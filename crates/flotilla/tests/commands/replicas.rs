@@ -1,10 +1,13 @@
 //! Replicas that have commits which a repair, a recovery or an older copy of the bucket has given up.
 
+use std::time::Duration;
+
+use flotilla_format::keys::{GENERATION_MARKER_PREFIX, ORIGIN_TIME_KEY};
 use flotilla_testkit::{CacheState, Client, Cluster, ClusterConfig, Replica, SyncProtocol};
 use futures::future::join_all;
 
 use crate::damage_fixture::{Fixture, VICTIM, flip_last_byte};
-use crate::fixture::{read_objects, write_objects};
+use crate::fixture::{connect_bucket, read_objects, write_objects};
 use crate::harness::{BINARY, Harness};
 
 pub async fn create_replicas(client: &Client, database: &str) -> [Replica; 2] {
@@ -57,10 +60,16 @@ async fn repair_invalidates_the_positions_of_replicas() {
     check_replicas_after_rollback(cluster, name, replicas).await;
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CopyKind {
+    OtherBucket,
+    InPlace,
+    /// No recorded modification time differs, as in a snapshot of the store's disks.
+    WithoutEvidence,
+}
+
 /// Each generation after the copy is one of 16, so among this many databases some repeat a lost one.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: libSQL replicas keep the pages of a lost history")]
-async fn replica_gets_every_page_or_an_error_from_an_older_copy_of_the_bucket() {
+async fn count_wrong_replicas(kind: CopyKind) -> u32 {
     let names = Vec::from_iter((0..256).map(|index| format!("app{index}")));
     let original = Harness::start(1).await;
     let (node, client) = (original.cluster.get_node(0), original.cluster.get_client(0));
@@ -74,15 +83,35 @@ async fn replica_gets_every_page_or_an_error_from_an_older_copy_of_the_bucket() 
     }))
     .await;
     assert!(node.terminate().await.unwrap().success());
-    let objects = read_objects(&original).await;
+    let mut objects = read_objects(&original).await;
+    if kind == CopyKind::WithoutEvidence {
+        objects
+            .retain(|key, _| key != ORIGIN_TIME_KEY && !key.starts_with(GENERATION_MARKER_PREFIX));
+    }
     node.start(CacheState::Deleted).await.unwrap();
     node.wait_until_healthy().await.unwrap();
     let replicas = join_all(names.iter().map(|name| write_and_pull(&client, name, "lost"))).await;
 
+    // Modification times have a resolution of a second.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     let copy =
         Harness::new(Cluster::start_store(ClusterConfig::new_small(BINARY, 0)).await.unwrap());
-    write_objects(&copy, &objects).await;
-    let node = copy.cluster.add_node().await.unwrap();
+    let node = if kind == CopyKind::InPlace {
+        assert!(node.terminate().await.unwrap().success());
+        // As a tool that skips unchanged objects does.
+        let latest = read_objects(&original).await;
+        let changed = objects.iter().filter(|(key, bytes)| latest.get(*key) != Some(bytes));
+        write_objects(&original, changed).await;
+        let later_keys =
+            Vec::from_iter(latest.into_keys().filter(|key| !objects.contains_key(key)));
+        for keys in later_keys.chunks(1000) {
+            connect_bucket(&original).background.delete(keys).await.unwrap();
+        }
+        original.cluster.add_node().await.unwrap()
+    } else {
+        write_objects(&copy, &objects).await;
+        copy.cluster.add_node().await.unwrap()
+    };
     node.wait_until_healthy().await.unwrap();
     join_all(names.iter().map(|name| write_and_pull(&node.client, name, "kept"))).await;
     let mut wrong_count = 0;
@@ -93,5 +122,22 @@ async fn replica_gets_every_page_or_an_error_from_an_older_copy_of_the_bucket() 
         wrong_count +=
             u32::from(is_accepted && libsql.compare_with_export(&node.client).await.is_err());
     }
+    wrong_count
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_gets_every_page_or_an_error_from_an_older_copy_of_the_bucket() {
+    assert_eq!(count_wrong_replicas(CopyKind::OtherBucket).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replica_gets_every_page_or_an_error_after_a_backup_is_put_back() {
+    assert_eq!(count_wrong_replicas(CopyKind::InPlace).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: libSQL replicas keep the pages of a lost history")]
+async fn replica_gets_every_page_or_an_error_from_a_copy_that_no_time_exposes() {
+    let wrong_count = count_wrong_replicas(CopyKind::WithoutEvidence).await;
     assert!(wrong_count == 0, "known issue: libSQL replicas keep the pages of a lost history");
 }

@@ -32,6 +32,8 @@ pub struct Backup {
     /// The latest that the store has had.
     policy: Mutex<BackupPolicy>,
     main_name: String,
+    /// See `OriginTime::copy_time`.
+    copy_time: u64,
     connect_archive: ArchiveConnector,
     /// The policy's URL at the start, and that by which this node reaches the same archive.
     own_archive_url: Option<(String, StoreUrl)>,
@@ -123,6 +125,7 @@ impl Node {
             tracing::info!(%retention, "the cluster's --history-retention has changed");
         }
         self.context.set_backup_policy(policy.clone());
+        self.context.copy_time.store(self.backup.copy_time, Relaxed);
         let mut archive = self.archive.lock();
         if let Some(previous) =
             archive.take_if(|archive| Some(&archive.url) != policy.archive_url.as_ref())
@@ -152,6 +155,7 @@ impl Node {
                 &self.config.peer_address,
                 ArchiveBinding {
                     main_name: self.backup.main_name.clone(),
+                    copy_time: self.backup.copy_time,
                     other_url: (own_url != url).then(|| url.clone()),
                 },
             ))

@@ -18,6 +18,7 @@ use humantime::format_duration;
 use super::clock::ExpiryClock;
 use super::{ArchiveConnector, Backup, MAX_POLL_INTERVAL};
 use crate::StartError;
+use crate::origin::read_copy_time;
 
 /// A node starts also while its archive is down, and then repeats the check before its first write to it.
 const ARCHIVE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -81,6 +82,7 @@ impl BackupOptions {
 
     async fn store_policy(self, store: &Store) -> Result<Backup, StartError> {
         let (key, mut clock) = (BackupPolicy::KEY, ExpiryClock::default());
+        let copy_time = read_copy_time(store).await;
         loop {
             let object = store.get(key, None).await;
             let stored = match object.as_ref().map(|object| decode_object(key, &object.bytes)) {
@@ -98,7 +100,7 @@ impl BackupOptions {
             };
             let now_ms = clock.read_time(store).as_millis() as u64;
             let mut policy = self.apply_to_policy(&stored, now_ms)?;
-            let own_archive_url = self.check_archive(store, &policy).await?;
+            let own_archive_url = self.check_archive(store, &policy, copy_time).await?;
             if stored.version == 0 || policy != stored {
                 policy.version += 1;
                 let condition = object
@@ -115,6 +117,7 @@ impl BackupOptions {
             return Ok(Backup {
                 policy,
                 main_name: self.main_name,
+                copy_time,
                 connect_archive,
                 own_archive_url,
                 clock: clock.into(),
@@ -186,6 +189,7 @@ impl BackupOptions {
         &self,
         store: &Store,
         policy: &BackupPolicy,
+        copy_time: u64,
     ) -> Result<Option<(String, StoreUrl)>, StartError> {
         let Some((own_url, stored_url)) = self.archive_url.clone().zip(policy.archive_url.clone())
         else {
@@ -196,7 +200,7 @@ impl BackupOptions {
         let backends = (self.connect_archive)(&own_url).map_err(convert_error)?;
         let archive = Store::new(runtime.clone(), &backends);
         let other_url = Some(stored_url.clone()).filter(|url| *url != own_url.to_string());
-        let binding = ArchiveBinding { main_name: self.main_name.clone(), other_url };
+        let binding = ArchiveBinding { main_name: self.main_name.clone(), copy_time, other_url };
         let check = async {
             match self.is_copy {
                 true => binding.check_archive_of_copy(store, &archive).await,

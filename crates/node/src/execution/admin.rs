@@ -71,12 +71,15 @@ impl Execution {
         let runtime = &self.executor.runtime;
         let name = &self.request.database;
         let result = loop {
+            if self.has_revocable_deletion() {
+                self.store_snapshot().await?;
+            }
             self.wait_unless_abandoned(self.executor.context.wait_for_log_capacity()).await?;
             let delay = {
                 let deletions = self.executor.recent_deletions.lock();
                 let now = runtime.get_monotonic_time();
                 let delay = deletions.get_creation_delay(name, self.shard.claim_time, now);
-                if delay.is_zero() {
+                if delay.is_zero() && !deletions.needs_snapshot(&self.shard, name) {
                     break self.shard.create_database(name, database, self.receipt.take());
                 }
                 delay
@@ -158,12 +161,21 @@ impl Execution {
         Ok(Reply::Done)
     }
 
-    pub(super) async fn write_snapshot(&self) -> Result<Reply, Failure> {
-        // It ends early only if the shard stops, which `describe` then reports.
+    pub(super) fn has_revocable_deletion(&self) -> bool {
+        self.executor.recent_deletions.lock().needs_snapshot(&self.shard, &self.request.database)
+    }
+
+    pub(super) async fn store_snapshot(&self) -> Result<(), Failure> {
         let shard = self.shard.clone();
         let snapshot = async move { shard.write_requested_snapshot().await };
         self.wait_unless_abandoned(self.executor.runtime.run_on(Pool::Background, snapshot))
             .await?;
+        // It ends early only if the shard stops.
+        self.shard.is_serving().then_some(()).ok_or(Failure::Moved)
+    }
+
+    pub(super) async fn write_snapshot(&self) -> Result<Reply, Failure> {
+        self.store_snapshot().await?;
         self.describe().await
     }
 

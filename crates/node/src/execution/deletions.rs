@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flotilla_format::DatabaseName;
+use flotilla_shard::Shard;
 
 /// All times are monotonic.
 pub(super) struct RecentDeletions {
@@ -20,6 +21,12 @@ impl RecentDeletions {
     pub fn record_deletion(&mut self, name: &DatabaseName, now: Duration) {
         self.deletion_times.insert(name.clone(), now);
         self.deletion_times.retain(|_, time| *time + self.max_issuer_skew > now);
+    }
+
+    /// Returns whether a repair could still give up a deletion of `name`. The external tokens of its next database would
+    /// then open the deleted one.
+    pub fn needs_snapshot(&self, shard: &Shard, name: &DatabaseName) -> bool {
+        !self.max_issuer_skew.is_zero() && shard.has_unsnapshotted_deletion(name)
     }
 
     /// The shard's previous owner may have deleted any name until `claim_time`.

@@ -62,6 +62,7 @@ impl Execution {
                 let start_ms = self.shard.get_history_start_ms();
                 Ok(Reply::Info(describe_deletion(&event, &self.executor.peer_address, start_ms)))
             }
+            HistoryOperation::DescribeLast => self.describe_last_database().await,
             HistoryOperation::BeginRestore { page_size } => {
                 self.check_page_size(&self.open_database().await?, page_size)?;
                 self.add_import(page_size)
@@ -75,17 +76,33 @@ impl Execution {
         }
     }
 
+    async fn describe_last_database(&mut self) -> Result<Reply, Failure> {
+        match self.shard.find_database(&self.request.database) {
+            Err(ShardError::NotFound) => {
+                let event = self.find_last_deletion().await?;
+                let start_ms = self.shard.get_history_start_ms();
+                Ok(Reply::Info(describe_deletion(&event, &self.executor.peer_address, start_ms)))
+            }
+            result => Ok(self.create_info_reply(&self.check(result).await?.0)),
+        }
+    }
+
+    /// Call it if no database has the name.
+    async fn find_last_deletion(&mut self) -> Result<DeletionEvent, Failure> {
+        let databases = self.list_deleted_databases().await?;
+        if databases.is_empty() && self.shard.find_database(&self.request.database).is_ok() {
+            // It has been undeleted meanwhile.
+            return Err(Failure::Moved);
+        }
+        Ok(self.select_deleted_database(databases, None).await?.event)
+    }
+
     /// The database is the present one of the name, or else the last deleted one.
     async fn begin_export_at_time(&mut self, time: Timestamp) -> Result<Reply, Failure> {
         let name = &self.request.database;
         let database = match self.shard.find_database(name) {
             Err(ShardError::NotFound) => {
-                let deleted = self.find_deleted_database(None).await;
-                if deleted.is_err() && self.shard.find_database(&self.request.database).is_ok() {
-                    // It has been undeleted meanwhile.
-                    return Err(Failure::Moved);
-                }
-                let event = deleted?.event;
+                let event = self.find_last_deletion().await?;
                 self.check_range(time, &event.metadata, event.unix_time_ms.saturating_sub(1))?;
                 return self
                     .begin_earlier_export(event.metadata.id, HistoryPoint::Time(time.0), time)
@@ -175,13 +192,25 @@ impl Execution {
         &mut self,
         id: Option<DatabaseId>,
     ) -> Result<DeletedDatabase, Failure> {
+        let databases = self.list_deleted_databases().await?;
+        self.select_deleted_database(databases, id).await
+    }
+
+    async fn list_deleted_databases(&mut self) -> Result<Vec<DeletedDatabase>, Failure> {
         let (shard, name) = (self.shard.clone(), self.request.database.clone());
         let result = self
             .run_history_read(
                 async move { shard.list_deleted_databases(|other| *other == name).await },
             )
             .await?;
-        let databases = self.check_history_result(result).await?;
+        self.check_history_result(result).await
+    }
+
+    async fn select_deleted_database(
+        &self,
+        databases: Vec<DeletedDatabase>,
+        id: Option<DatabaseId>,
+    ) -> Result<DeletedDatabase, Failure> {
         self.wait_until_shard_is_durable().await?;
         let is_match = |database: &DeletedDatabase| {
             id.is_none_or(|id| id.get_lineage() == database.event.metadata.id.get_lineage())
@@ -255,6 +284,9 @@ impl Execution {
             return Err(NodeError::new(ErrorCode::TransferLost, message).into());
         }
         if deleted.is_name_reused {
+            if self.has_revocable_deletion() {
+                self.store_snapshot().await?;
+            }
             // As for a creation: the revocation must follow the `iat` of the other database's tokens.
             let (runtime, name) = (&self.executor.runtime, &self.request.database);
             let (claim_time, now) = (self.shard.claim_time, runtime.get_monotonic_time());

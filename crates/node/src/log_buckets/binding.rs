@@ -122,6 +122,12 @@ impl BucketQuorum {
         if recorded.main_name != self.main_name && !is_mutated(Mutation::IgnoreMainBucketName) {
             return Some(format!("they belong to {}", recorded.main_name));
         }
+        if recorded.copy_time != generations.copy_time {
+            return Some(format!(
+                "the objects of {} have been rewritten since it has used them",
+                self.main_name
+            ));
+        }
         (generations.is_main_outdated() && !is_mutated(Mutation::IgnoreLaterGeneration))
             .then(|| match generations.main.value {
                 Some(_) => format!("a later state of {} has used them", recorded.main_name),

@@ -285,6 +285,14 @@ async fn check_old_buckets(
                     "--adopt-log-stores needs the nodes of the original to be stopped, but they use the log stores".to_owned(),
                 ));
             }
+            let generations = quorum.read_generations().await?;
+            if generations.main.value.is_some() && generations.is_main_outdated() {
+                return Err(StartError(
+                    "--adopt-log-stores needs a copy from after the original's last stop, but the original has run since, \
+                     so --store lacks later commits. Copy it again, or give those up with new log stores and --change-log-stores"
+                        .to_owned(),
+                ));
+            }
         }
         Binding::Foreign(evidence) if !kept.is_empty() => {
             return Err(describe_foreign_buckets(evidence));

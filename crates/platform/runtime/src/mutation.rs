@@ -108,6 +108,10 @@ pub enum Mutation {
     IgnoreCopyMarks,
     /// A base may reach the archive before the chunks with its records.
     ArchiveBaseBeforeChunks,
+    /// A bucket whose objects a tool has rewritten counts as the original.
+    IgnoreModificationTimes,
+    /// A log keeps no unarchived record for a successor.
+    RetireUnarchivedRecords,
     /// A starting node's retention and archive become the cluster's, without an explicit option.
     AdoptAnyBackupOptions,
     /// A node advances the horizon by its own wall clock alone.

@@ -24,6 +24,8 @@ pub const CLUSTER_KEYS: [&str; 2] = [CLUSTER_KEY, "cluster-2"];
 
 /// The field of an archive's `Timeline` that has the name of its main bucket.
 pub const MAIN_NAME_TAG: u32 = 1;
+/// The field that has the `OriginTime::copy_time` of that bucket.
+pub const COPY_TIME_TAG: u32 = 3;
 /// The field of an `ArchiveChunk` that has a `ClaimId`, and that of an `ArchiveProgress` that has a `ReportOrigin`.
 pub const WRITER_TAG: u32 = 1;
 

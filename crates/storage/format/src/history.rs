@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::envelope::{
+    decode_optional_field, decode_payload_with_fields, encode_optional_field, encode_payload_after,
+};
 use crate::{
-    BlobRef, Catalog, DatabaseEntry, DatabaseId, DatabaseMetadata, DatabaseName, IncarnationId,
-    LostRecords, PackId, SegmentRef, Sequence, ShardId, StoredFormat, TimeReversals,
+    BlobRef, Catalog, DatabaseEntry, DatabaseId, DatabaseMetadata, DatabaseName, FormatError,
+    IncarnationId, LostRecords, PackId, SegmentRef, Sequence, ShardId, StoredFormat, TimeReversals,
 };
 
 /// Each level of a `HistoryIndex` has fewer than two to this power references.
@@ -138,11 +142,29 @@ pub struct HistoryStep {
     /// deleted when this one expires.
     pub packs: Vec<PackId>,
     pub deletions: Vec<DeletionEvent>,
+    /// In a tagged field. No change of a database's content in the step has an earlier Unix time.
+    #[serde(skip)]
+    pub start_time_ms: u64,
 }
+
+const START_TIME_TAG: u32 = 1;
 
 impl StoredFormat for HistoryStep {
     const KIND: [u8; 4] = *b"STEP";
     const VERSION: u16 = 4;
+
+    fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
+        let (step, [field]) = decode_payload_with_fields(payload, [START_TIME_TAG])?;
+        Ok(Self { start_time_ms: decode_optional_field(field)?, ..step })
+    }
+
+    fn encode(&self) -> Bytes {
+        encode_payload_after(
+            &[],
+            self,
+            [encode_optional_field(START_TIME_TAG, &self.start_time_ms)],
+        )
+    }
 }
 
 impl HistoryObject for HistoryStep {

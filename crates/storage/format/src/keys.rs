@@ -15,6 +15,8 @@ pub const LOG_HISTORY_PREFIX: &str = "log-histories/";
 pub const LOG_PREFIX: &str = "log/";
 pub const MANIFEST_PREFIX: &str = "shards/";
 pub const NODE_PREFIX: &str = "nodes/";
+pub const ORIGIN_KEY: &str = "origin";
+pub const ORIGIN_TIME_KEY: &str = "origin-time";
 pub const PACK_PREFIX: &str = "layers/";
 /// Starts the name of a probe beside other objects. It sorts after their names, and `parse_key_id` refuses it.
 pub const PROBE_NAME_PREFIX: &str = "probe-";

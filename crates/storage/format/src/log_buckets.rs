@@ -1,7 +1,11 @@
 //! The buckets that hold slots and blobs in place of the main bucket.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::envelope::{
+    decode_optional_field, decode_payload_with_fields, encode_optional_field, encode_payload_after,
+};
 use crate::{FormatError, LogBucketId, StoredFormat, decode_extensible};
 
 /// The `identity` object of a log bucket. It is written once, so a bucket without it has lost objects.
@@ -61,9 +65,23 @@ pub struct Generation {
     pub main_name: String,
     /// Where its writer records it. None means a marker.
     pub log_buckets: Vec<LogBucketId>,
+    /// The `OriginTime::copy_time` of the main bucket, in a tagged field. It is 0 without `log_buckets`.
+    #[serde(skip)]
+    pub copy_time: u64,
 }
+
+const COPY_TIME_TAG: u32 = 1;
 
 impl StoredFormat for Generation {
     const KIND: [u8; 4] = *b"GENR";
     const VERSION: u16 = 5;
+
+    fn decode_v5(payload: &[u8]) -> Result<Self, FormatError> {
+        let (generation, [field]) = decode_payload_with_fields(payload, [COPY_TIME_TAG])?;
+        Ok(Self { copy_time: decode_optional_field(field)?, ..generation })
+    }
+
+    fn encode(&self) -> Bytes {
+        encode_payload_after(&[], self, [encode_optional_field(COPY_TIME_TAG, &self.copy_time)])
+    }
 }

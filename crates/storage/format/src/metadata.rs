@@ -15,7 +15,7 @@ use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     BatchPart, Catalog, ClaimHistory, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId,
     LateReport, LayerRef, LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence,
-    ShardHistory, Slot, StoredFormat, Usage, UsageTotals, decode_extensible, v1, v2,
+    ShardHistory, ShardId, Slot, StoredFormat, Usage, UsageTotals, decode_extensible, v1, v2,
 };
 
 /// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.
@@ -70,7 +70,12 @@ pub struct NodeRecord {
     pub damaged_slot: Option<Slot>,
     /// The buckets that hold the slots, of which a majority is a quorum. None means the main bucket.
     pub log_buckets: Vec<LogBucketId>,
+    /// The last archived record of some shards. `segments` keeps their later ones, even if snapshots have them.
+    #[serde(skip)]
+    pub archived_sequences: BTreeMap<ShardId, Sequence>,
 }
+
+const ARCHIVED_SEQUENCES_TAG: u32 = 1;
 
 impl StoredFormat for NodeRecord {
     const KIND: [u8; 4] = *b"NODE";
@@ -82,6 +87,16 @@ impl StoredFormat for NodeRecord {
 
     fn decode_v2(payload: &[u8]) -> Result<Self, FormatError> {
         decode_extensible::<v2::NodeRecord>(payload).map(Self::from)
+    }
+
+    fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
+        let (record, [field]) = decode_payload_with_fields(payload, [ARCHIVED_SEQUENCES_TAG])?;
+        Ok(Self { archived_sequences: decode_optional_field(field)?, ..record })
+    }
+
+    fn encode(&self) -> Bytes {
+        let field = encode_optional_field(ARCHIVED_SEQUENCES_TAG, &self.archived_sequences);
+        encode_payload_after(&[], self, [field])
     }
 }
 

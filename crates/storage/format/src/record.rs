@@ -100,6 +100,18 @@ pub struct CopyMark {
 }
 
 impl Change {
+    /// Returns whether the time of its record is that of a state of its database.
+    pub fn is_timed(&self) -> bool {
+        matches!(
+            self,
+            Self::Create { .. }
+                | Self::Delete
+                | Self::Commit { .. }
+                | Self::Replace { .. }
+                | Self::Undelete { .. }
+        )
+    }
+
     pub fn get_layers(&self) -> &[LayerRef] {
         match self {
             Self::Create { layers, .. }

@@ -158,6 +158,7 @@ impl From<NodeRecord> for crate::NodeRecord {
             segments: record.segments,
             damaged_slot: None,
             log_buckets: Vec::new(),
+            archived_sequences: Default::default(),
         }
     }
 }

@@ -28,7 +28,13 @@ const PAGE_SIZE: u32 = 512;
 
 fn create_generation() -> Generation {
     let log_buckets = vec![LogBucketId(1)];
-    Generation { number: 7, nonce: u64::MAX, main_name: "s3://main/a".into(), log_buckets }
+    Generation {
+        number: 7,
+        nonce: u64::MAX,
+        main_name: "s3://main/a".into(),
+        log_buckets,
+        copy_time: 0,
+    }
 }
 
 fn create_page(seed: u8, period: usize) -> Vec<u8> {
@@ -163,6 +169,7 @@ fn create_node_record() -> NodeRecord {
         segments: vec![SegmentRef { id: 8, index_length: 40 }],
         damaged_slot: None,
         log_buckets: Vec::new(),
+        archived_sequences: Default::default(),
     }
 }
 
@@ -552,6 +559,7 @@ fn create_history() -> (Manifest, HistoryStep) {
         StepLocation { pack: PACK, offset: 100, length: 200, last_sequence: Sequence(10) },
     );
     let step = HistoryStep {
+        start_time_ms: 0,
         previous: steps.clone(),
         checkpoint: manifest.checkpoint,
         databases: manifest.databases.clone(),
@@ -724,4 +732,34 @@ fn records_of_version_5_have_copy_marks_and_time_corrections() {
         assert_eq!(Record::decode_required_name(&record.encode()), Ok(Some(record.name.clone())));
         assert_eq!(Record::decode(&record.encode()), Ok(record));
     }
+}
+
+#[test]
+fn node_record_of_version_5_has_archived_sequences() {
+    let record = NodeRecord::decode(&read_golden_file("node", 4, &[])).unwrap();
+    let archived_sequences = [(ShardId(7), Sequence(1 << 40))].into();
+    check_golden_file("node-with-archive", 5, NodeRecord { archived_sequences, ..record });
+}
+
+#[test]
+fn objects_of_version_5_have_modification_times() {
+    let (origin, time) = (Origin(u64::MAX), 1_800_000_000);
+    check_golden_file("origin", 5, origin);
+    check_golden_file(
+        "origin-time",
+        5,
+        OriginTime { origin, modified_time: Some(time), copy_time: time },
+    );
+    check_golden_file("generation-time", 5, GenerationTime(time));
+    check_golden_file(
+        "generation-of-copy",
+        5,
+        Generation { copy_time: time, ..Generation::default() },
+    );
+}
+
+#[test]
+fn step_of_version_5_has_its_start_time() {
+    let step = HistoryStep::decode(&read_golden_file("history-step", 4, &[])).unwrap();
+    check_golden_file("history-step-with-start", 5, HistoryStep { start_time_ms: 1 << 40, ..step });
 }

@@ -29,6 +29,8 @@ struct ShardEntries {
     /// Ascending.
     entries: VecDeque<LogEntry>,
     unowned_count: u32,
+    /// The last record in the archive. It is `None` while that is unknown, or too far behind for a successor.
+    archived_sequence: Option<Sequence>,
 }
 
 fn count_bytes<'a>(entries: impl IntoIterator<Item = &'a LogEntry>) -> u64 {
@@ -54,9 +56,9 @@ impl ArchiveBuffer {
             }
             let shard = self.shards.entry(entry.shard).or_default();
             let byte_count = self.byte_count + entry.get_size() as u64;
-            if byte_count <= self.max_bytes
-                && shard.entries.back().is_none_or(|last| last.sequence < entry.sequence)
-            {
+            if byte_count > self.max_bytes {
+                shard.archived_sequence = None;
+            } else if shard.entries.back().is_none_or(|last| last.sequence < entry.sequence) {
                 (self.byte_count, shard.unowned_count) = (byte_count, 0);
                 shard.entries.push_back(entry);
             }
@@ -65,6 +67,23 @@ impl ArchiveBuffer {
 
     pub fn remove_blob(&mut self, blob: BlobRef) -> Option<Bytes> {
         self.blobs.remove(&blob.id).inspect(|bytes| self.byte_count -= bytes.len() as u64)
+    }
+
+    /// Returns whether a successor needs any of the records up to `last_sequences` for the archive.
+    pub fn has_unarchived_record(&self, last_sequences: &BTreeMap<ShardId, Sequence>) -> bool {
+        last_sequences.iter().any(|(id, last_sequence)| {
+            let archived_sequence = self.shards.get(id).and_then(|shard| shard.archived_sequence);
+            archived_sequence.is_some_and(|sequence| sequence < *last_sequence)
+        })
+    }
+
+    pub fn list_archived_sequences(&self) -> BTreeMap<ShardId, Sequence> {
+        self.shards.iter().filter_map(|(id, shard)| Some((*id, shard.archived_sequence?))).collect()
+    }
+
+    /// Lets the log drop the unarchived records of each shard, until its next chunk.
+    pub fn clear_archived_sequences(&mut self) {
+        self.shards.values_mut().for_each(|shard| shard.archived_sequence = None);
     }
 
     /// Blobs and inherited entries leave half of the buffer to the ordinary commits.
@@ -83,11 +102,16 @@ impl Log {
         }
     }
 
-    /// Returns what `buffer_inherited_entries` would accept now, or `None` unless commits and their archiving go on
-    /// after the loss of the main bucket.
+    /// Returns whether the archive cannot rely on the history for an earlier owner's records: there is none, or commits
+    /// go on after the loss of the main bucket.
+    fn passes_on_unarchived_records(&self, buffer: &ArchiveBuffer) -> bool {
+        buffer.max_bytes > 0 && !(self.buckets.is_main_bucket() && self.has_history())
+    }
+
+    /// Returns what `buffer_inherited_entries` would accept now, or `None` if the archive needs no such entries.
     pub fn get_inherited_buffer_bytes(&self) -> Option<u64> {
         let buffer = self.archive_buffer.lock();
-        (!self.buckets.is_main_bucket() && buffer.max_bytes > 0).then(|| buffer.get_spare_bytes())
+        self.passes_on_unarchived_records(&buffer).then(|| buffer.get_spare_bytes())
     }
 
     /// Keeps the record of a blob that is stored in the main bucket, until `remove_blob`.
@@ -99,6 +123,18 @@ impl Log {
         {
             buffer.byte_count += byte_count;
         }
+    }
+
+    /// The log keeps the later records of `shard` where a successor reads them with its replay.
+    pub fn set_archived_sequence(&self, shard: ShardId, sequence: Sequence) {
+        let mut buffer = self.archive_buffer.lock();
+        let is_needed = self.passes_on_unarchived_records(&buffer)
+            && !is_mutated(Mutation::RetireUnarchivedRecords);
+        buffer.shards.entry(shard).or_default().archived_sequence = is_needed.then_some(sequence);
+    }
+
+    pub fn get_archived_sequence(&self, shard: ShardId) -> Option<Sequence> {
+        self.archive_buffer.lock().shards.get(&shard)?.archived_sequence
     }
 
     /// `entries` are the last durable ones of an earlier owner, which may not have archived them.

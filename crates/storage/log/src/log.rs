@@ -103,6 +103,7 @@ impl Log {
                 segments: Vec::new(),
                 damaged_slot: None,
                 log_buckets: buckets.ids.clone(),
+                archived_sequences: Default::default(),
             };
             let outcome = log_store.swap_value(&format_node_key(incarnation), None, record).await;
             if let Ok(SwapOutcome::Stored(record)) = outcome {

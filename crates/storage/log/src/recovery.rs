@@ -193,6 +193,7 @@ mod tests {
             segments: Vec::new(),
             damaged_slot: None,
             log_buckets: Vec::new(),
+            archived_sequences: Default::default(),
         };
         recover_entries(INCARNATION, slots, &record, Lsn::ZERO)
     }

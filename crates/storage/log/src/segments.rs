@@ -34,6 +34,8 @@ const MIN_SEGMENT_SLOT_COUNT: u64 = 16;
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
 /// A retirement costs two writes, and a takeover reads the index of each segment that waits for one.
 const PERIODS_PER_RETIREMENT: u32 = 16;
+/// So many checkpointed groups may wait for a stalled archive, since a takeover reads their indexes too.
+const MAX_UNARCHIVED_GROUP_COUNT: usize = 160;
 
 /// Segments that were published together.
 struct SegmentGroup {
@@ -141,6 +143,11 @@ impl Log {
             && !self.retention.lock().guarded_ranges.iter().any(overlaps)
     }
 
+    fn is_removable(&self, group: &SegmentGroup) -> bool {
+        self.is_checkpointed(&group.lsns)
+            && !self.archive_buffer.lock().has_unarchived_record(&group.last_sequences)
+    }
+
     pub(crate) async fn maintain_segments(self: Arc<Self>, mut record: Versioned<NodeRecord>) {
         let store = self.log_store.with_class(TrafficClass::Segment);
         let (mut published, mut deferred_count) = (PublishedSegments::default(), 0);
@@ -178,11 +185,18 @@ impl Log {
             || self.unsegmented_bytes.load(Ordering::Relaxed) >= min_bytes
             || self.is_checkpointed(&unsegmented_lsns)
             || self.is_removal_due(published)
+            || self.has_unpublished_shard(record)
+    }
+
+    /// Returns whether a successor could not find the unarchived records of a shard, as after its claim.
+    fn has_unpublished_shard(&self, record: &NodeRecord) -> bool {
+        let sequences = self.archive_buffer.lock().list_archived_sequences();
+        sequences.keys().any(|shard| !record.archived_sequences.contains_key(shard))
     }
 
     fn is_removal_due(&self, published: &PublishedSegments) -> bool {
         self.runtime.get_monotonic_time() >= published.next_removal_time
-            && published.groups.iter().any(|group| self.is_checkpointed(&group.lsns))
+            && published.groups.iter().any(|group| self.is_removable(group))
     }
 
     /// It runs a period after `record` was stored, so that a reader finds the slots of a recent record.
@@ -202,6 +216,13 @@ impl Log {
         record: &mut Versioned<NodeRecord>,
         published: &mut PublishedSegments,
     ) -> bool {
+        let checkpointed_groups =
+            published.groups.iter().filter(|group| self.is_checkpointed(&group.lsns));
+        if checkpointed_groups.filter(|group| !self.is_removable(group)).count()
+            > MAX_UNARCHIVED_GROUP_COUNT
+        {
+            self.archive_buffer.lock().clear_archived_sequences();
+        }
         let (entries, segmented_lsn, first_slot) = {
             // Its lock keeps the archive from looking for the entries between the two steps.
             let mut archive_buffer = self.archive_buffer.lock();
@@ -226,12 +247,12 @@ impl Log {
         let groups = &mut published.groups;
         groups.extend(new_group);
         // If the history has begun during the upload, it needs the groups that have been checkpointed since.
-        let is_checkpointed =
-            |group: &mut SegmentGroup| self.is_checkpointed(&group.lsns) && !self.has_history();
+        let is_removable =
+            |group: &mut SegmentGroup| self.is_removable(group) && !self.has_history();
         if !has_history {
-            dropped_groups.extend(groups.extract_if(.., is_checkpointed));
+            dropped_groups.extend(groups.extract_if(.., is_removable));
         }
-        if size == 0 && dropped_groups.is_empty() {
+        if size == 0 && dropped_groups.is_empty() && !self.has_unpublished_shard(&record.value) {
             return true;
         }
         let next_record = NodeRecord {
@@ -239,6 +260,7 @@ impl Log {
             first_slot,
             segmented_lsn,
             segments: groups.iter().flat_map(|group| &group.segments).copied().collect(),
+            archived_sequences: self.archive_buffer.lock().list_archived_sequences(),
             ..record.value.clone()
         };
         let (control_store, key) =
@@ -267,7 +289,7 @@ impl Log {
         published.next_removal_time =
             self.runtime.get_monotonic_time() + self.config.segment_period * PERIODS_PER_RETIREMENT;
         let groups: Vec<_> =
-            published.groups.extract_if(.., |group| self.is_checkpointed(&group.lsns)).collect();
+            published.groups.extract_if(.., |group| self.is_removable(group)).collect();
         let segments = groups.iter().flat_map(|group| &group.segments).copied().collect();
         let mut blobs = std::mem::take(&mut self.retention.lock().discarded_blobs);
         blobs.extend(groups.iter().flat_map(|group| &group.blobs));
@@ -312,7 +334,8 @@ impl Log {
         };
         let blobs = entries.iter().filter_map(get_blob).collect();
         let last_sequences = entries.iter().map(|entry| (entry.shard, entry.sequence)).collect();
-        if self.is_checkpointed(&lsns)
+        let mut group = SegmentGroup { lsns, segments: Vec::new(), blobs, last_sequences };
+        if self.is_removable(&group)
             && (!has_history || is_mutated(Mutation::OmitCheckpointedRecords))
         {
             entries.clear();
@@ -320,8 +343,8 @@ impl Log {
         let register_segment = |id| {
             self.retention.lock().segment_ids.insert(id);
         };
-        let segments =
+        group.segments =
             write_segments(store, self.incarnation, entries, SEGMENT_BYTES, register_segment).await;
-        SegmentGroup { lsns, segments, blobs, last_sequences }
+        group
     }
 }

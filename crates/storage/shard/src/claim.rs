@@ -284,7 +284,14 @@ async fn load_replica(
                 Replica::new(id, manifest.clone(), store, page_store, &context.budget)
             }
         };
-        let (entries, result) = replica.read_entries(readers, log).await;
+        let read_recent = RecentEntries::read_unarchived(
+            replica.recent_entries.take(),
+            (context, readers),
+            (id, &manifest.value),
+            log.or(manifest.value.inherited.last()),
+        );
+        let ((entries, result), recent_entries) =
+            join(replica.read_entries(readers, log), read_recent).await;
         result?;
         let account = &replica.contents.account;
         // The last records of a prepared replica never wait, since its shard has stopped.
@@ -299,14 +306,14 @@ async fn load_replica(
         } else {
             account.force_charge(Kind::Inherited, 0)
         };
-        replica.recent_entries = context.log.get_inherited_buffer_bytes().map(RecentEntries::new);
+        replica.recent_entries = recent_entries;
         match replica.replay_within_budget(entries, reservation).await? {
             ControlFlow::Continue(()) => {
                 if crate::repair::get_pending_revocation(&manifest.value).is_some() {
                     replica.contents.load_databases(&replica.packs, None).await?;
                 }
-                if let Some(entries) = replica.recent_entries.take() {
-                    context.log.buffer_inherited_entries(entries.into_entries());
+                if let Some(entries) = &mut replica.recent_entries {
+                    entries.move_to_buffer(&context.log, id);
                 }
                 return Ok(Some(replica));
             }

@@ -197,6 +197,7 @@ impl Shard {
                 contents.time_reversals.add_record(contents.sequence, time_ms, last_time_ms);
             }
             database.metadata.record_commit(commit.unix_time_ms, commit.record_bytes);
+            contents.first_change_ms = contents.first_change_ms.min(commit.unix_time_ms);
             self.activity.count_record(commit.record_bytes);
             database.add_logged_version(lsn, commit.version);
             let page_bytes = contents.backlog.count_pages(database);

@@ -29,6 +29,8 @@ pub(crate) struct ShardContents {
     pub receipts: Receipts,
     /// Those after the checkpoint.
     pub deletions: Vec<DeletionEvent>,
+    /// The earliest Unix time of a `Change::is_timed` since the cut of the last snapshot, or `u64::MAX`.
+    pub first_change_ms: u64,
     /// Those of the whole history.
     pub time_reversals: TimeReversals,
     /// Includes the records of deleted databases.
@@ -55,6 +57,7 @@ impl ShardContents {
             usage: UsageTotals::default(),
             receipts,
             deletions: Vec::new(),
+            first_change_ms: u64::MAX,
             time_reversals: manifest.history.time_reversals.clone(),
             backlog: Backlog::default(),
             account: budget.create_account(),
@@ -124,6 +127,9 @@ impl ShardContents {
             self.receipts.insert(receipt);
         }
         let sequence = self.sequence;
+        if change.is_timed() || change == Change::TimeCorrection {
+            self.first_change_ms = self.first_change_ms.min(unix_time_ms);
+        }
         if let Change::Commit { .. }
         | Change::Replace { .. }
         | Change::Delete

@@ -53,6 +53,8 @@ pub struct ShardContext {
     pub(crate) backup_policy: Mutex<Arc<BackupPolicy>>,
     /// The latest Unix time that the store's clock has shown at a read of the policy.
     pub(crate) max_store_time_ms: AtomicU64,
+    /// The main bucket's `OriginTime::copy_time`. It is set before the first claim.
+    pub copy_time: AtomicU64,
     pub(crate) budget: Arc<WriteBudget>,
     /// The size of the records that were logged since the scheduler's last tick.
     pub(crate) new_record_bytes: AtomicU64,
@@ -96,6 +98,7 @@ impl ShardContext {
             config,
             backup_policy: Arc::new(backup_policy).into(),
             max_store_time_ms: AtomicU64::new(0),
+            copy_time: AtomicU64::new(0),
             budget,
             large_commit_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PACKS)),
             sweep_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SWEEPS)),

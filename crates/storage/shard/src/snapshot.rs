@@ -62,6 +62,7 @@ struct Cut {
     deleted: Vec<DatabaseName>,
     deletions: Vec<DeletionEvent>,
     time_reversals: TimeReversals,
+    first_change_ms: u64,
     last_replacement: Sequence,
     receipts: ReceiptCut,
     /// `databases` have theirs too.
@@ -200,7 +201,7 @@ impl Shard {
             &mut writer,
             &stored.manifest,
             cut.sequence,
-            last_commit_ms.unwrap_or(0),
+            (cut.first_change_ms, last_commit_ms.unwrap_or(0)),
             deletions,
         );
         let history = ShardHistory { time_reversals: cut.time_reversals.clone(), ..step.await };
@@ -337,6 +338,7 @@ impl Shard {
             deleted: contents.catalog.deleted.iter().cloned().collect(),
             deletions: contents.deletions.clone(),
             time_reversals: contents.time_reversals.clone(),
+            first_change_ms: std::mem::replace(&mut contents.first_change_ms, u64::MAX),
             last_replacement: contents.last_replacement,
             sequence: contents.sequence,
             receipts: contents.receipts.take_cut(&self.context),

@@ -22,10 +22,12 @@ pub enum PutCondition {
     Matches(ObjectVersion),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct StoredObject {
     pub bytes: Bytes,
     pub version: ObjectVersion,
+    /// The Unix time of its last write by the store's clock, in seconds, if the store reports one.
+    pub modified_time: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

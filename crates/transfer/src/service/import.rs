@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use flotilla_format::DatabaseName;
 use flotilla_node::{
-    Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, EarlierState, ErrorCode, HistoryOperation,
-    NodeError, Operation, Timestamp,
+    Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, EarlierState, HistoryOperation, NodeError,
+    Operation, Timestamp,
 };
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, future};
@@ -96,13 +96,8 @@ async fn attempt_fork(
     time: Option<Timestamp>,
 ) -> Result<DatabaseInfo, NodeError> {
     let description = async {
-        match job.describe_database(source, Operation::Describe).await {
-            Err(error) if error.code == ErrorCode::DatabaseNotFound && time.is_some() => {
-                job.describe_database(source, HistoryOperation::DescribeDeleted { id: None }.into())
-                    .await
-            }
-            result => result,
-        }
+        let operation = time.map_or(Operation::Describe, |_| HistoryOperation::DescribeLast.into());
+        job.describe_database(source, operation).await
     };
     let (export, description) = futures::join!(
         ExportSource::begin_export(job, source, time.map(EarlierState::Time)),

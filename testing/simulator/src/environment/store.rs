@@ -106,15 +106,34 @@ impl Store {
     /// Reads an object at once, for checks and scripts.
     pub fn get_object(&self, key: &str) -> Option<StoredObject> {
         let object = self.objects.lock().get(key).ok()?.clone();
-        Some(StoredObject { bytes: object.content, version: get_version(&object.metadata) })
+        let modified_time =
+            Some(object.metadata.modified_at_ms as u64 / 1000).filter(|time| *time > 0);
+        Some(StoredObject {
+            bytes: object.content,
+            version: get_version(&object.metadata),
+            modified_time,
+        })
     }
 
-    /// Overwrites an object at once, or deletes it if `content` is `None`.
+    /// Overwrites an object at once, or deletes it if `content` is `None`. It then has no modification time, so only
+    /// its content can expose that.
     pub fn replace_object(&self, key: &str, content: Option<Bytes>) {
         match content {
-            Some(content) => drop(self.put_object(key, content, PutCondition::None)),
+            Some(content) => {
+                drop(self.put_object(key, content, PutCondition::None, Duration::ZERO))
+            }
             None => drop(self.objects.lock().delete(key)),
         }
+    }
+
+    /// Gives an object the present modification time, as its upload by a tool would.
+    pub fn touch_object(&self, key: &str) {
+        let content = self.get_object(key).expect("it exists").bytes;
+        drop(self.put_object(key, content, PutCondition::None, self.get_clock_time()));
+    }
+
+    fn get_clock_time(&self) -> Duration {
+        super::get_true_unix_time() + *self.clock_error.lock()
     }
 
     /// Lists objects at once, in key order.
@@ -131,13 +150,14 @@ impl Store {
         key: &str,
         content: Bytes,
         condition: PutCondition,
+        time: Duration,
     ) -> Result<ObjectVersion, StoreError> {
         let condition = match condition {
             PutCondition::None => Condition::None,
             PutCondition::Absent => Condition::Absent,
             PutCondition::Matches(version) => Condition::Matches(version.e_tag.unwrap_or_default()),
         };
-        let metadata = Metadata::from_content(&content, 0);
+        let metadata = Metadata::from_content(&content, time.as_millis() as i64);
         let result = self.objects.lock().put(key, Object { metadata, content }, &condition);
         result.map(|_| get_version(&metadata)).map_err(|_| StoreError::Rejected)
     }
@@ -238,7 +258,8 @@ impl Client {
         let is_conflict = request.is_conditional && random::generate_bool(0.5);
         let refusal = if is_conflict { StoreError::Rejected } else { create_slow_down_error() };
         let (store, key) = (self.store.clone(), format_bucket_key(self.bucket, key));
-        let effect = async move { store.put_object(&key, bytes, condition) };
+        let effect =
+            async move { store.put_object(&key, bytes, condition, store.get_clock_time()) };
         self.send_request(request, paced_chunks, refusal, effect).await
     }
 
@@ -412,8 +433,7 @@ impl StoreBackend for Client {
     }
 
     fn get_server_time(&self) -> Option<Duration> {
-        let time = super::get_true_unix_time() + *self.store.clock_error.lock();
-        Some(Duration::from_secs(time.as_secs()))
+        Some(Duration::from_secs(self.store.get_clock_time().as_secs()))
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {

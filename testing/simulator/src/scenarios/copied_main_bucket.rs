@@ -65,6 +65,13 @@ async fn require_all_databases(cluster: &Cluster, machine: &Machine) -> Result<(
     Ok(())
 }
 
+/// Gives the copy the times of a tool that has taken some seconds. These clusters are younger than any real one.
+async fn touch_copied_objects(cluster: &Cluster) {
+    sleep(Duration::from_secs(4)).await;
+    let objects = cluster.store.list_objects(&format_bucket_key(Some(COPY_BUCKET), ""));
+    objects.iter().for_each(|object| cluster.store.touch_object(&object.key));
+}
+
 fn draw_copy_options(main_name: &'static str) -> CopyOptions {
     let log_bucket_numbers = random::choose_item(&[COPY_LOG_BUCKETS, [0, 1, 2], [0, 1, 602]]);
     CopyOptions { main_name, log_bucket_numbers: log_bucket_numbers.into(), allows_adoption: false }
@@ -91,11 +98,17 @@ pub async fn run_copy_beside_running_original() -> Result<(), Failure> {
 }
 
 /// A node starts on a copy of a stopped cluster, which starts again later. With log buckets of its own, it has all databases.
-pub async fn run_copy_of_stopped_original(main_name: &'static str) -> Result<(), Failure> {
+pub async fn run_copy_of_stopped_original(
+    main_name: &'static str,
+    has_new_times: bool,
+) -> Result<(), Failure> {
     let cluster = create_stopped_cluster().await?;
     let options = draw_copy_options(main_name);
     let has_own_buckets = options.log_bucket_numbers == COPY_LOG_BUCKETS;
     let copy = cluster.create_copy_node(options);
+    if has_new_times {
+        touch_copied_objects(&cluster).await;
+    }
     copy.machine.start();
     if has_own_buckets {
         require_all_databases(&cluster, &copy.machine).await?;
@@ -106,7 +119,7 @@ pub async fn run_copy_of_stopped_original(main_name: &'static str) -> Result<(),
 }
 
 pub async fn run_renamed_copy_of_stopped_original() -> Result<(), Failure> {
-    run_copy_of_stopped_original(COPY_NAME).await
+    run_copy_of_stopped_original(COPY_NAME, false).await
 }
 
 /// The original records no generation, like release 0.5.0. A node on its copy has its own log buckets, or the original's
@@ -145,6 +158,21 @@ pub async fn run_adoption_by_copy() -> Result<(), Failure> {
     cluster.machines[0].start();
     sleep(RUN_TIME).await;
     require(cluster.machines[0].get_node().is_none(), || "the original has started".to_owned())
+}
+
+/// The original has run again since the copy, which therefore lacks commits of the log buckets.
+pub async fn run_adoption_by_outdated_copy() -> Result<(), Failure> {
+    let cluster = create_stopped_cluster().await?;
+    let log_bucket_numbers = cluster.get_log_bucket_numbers();
+    let options = CopyOptions { main_name: COPY_NAME, log_bucket_numbers, allows_adoption: true };
+    let copy = cluster.create_copy_node(options);
+    cluster.start_machines(2).await?;
+    write_large_commits(&cluster).await?;
+    stop_cluster(&cluster).await;
+    copy.machine.start();
+    sleep(2 * RUN_TIME).await;
+    copy.require_no_foreign_write()?;
+    cluster.verify().await
 }
 
 /// An older copy is written over the main bucket, whose newer objects remain. No node may serve the older state.
@@ -284,10 +312,37 @@ fn cut_copy_from_archive(cluster: &Cluster) -> Interception {
 pub async fn run_copy_with_unnamed_archive(main_name: &'static str) -> Result<(), Failure> {
     let cluster = create_stopped_cluster_with_archive().await?;
     remove_main_name_from_archive(&cluster);
+    cluster.store.touch_object(&format_bucket_key(Some(ARCHIVE_BUCKET), TIMELINE_KEY));
+    require_no_archive_write(&cluster, main_name).await?;
+    require_archiving(&cluster).await
+}
+
+/// A node on a copy with the name of its stopped original names that one's archive.
+pub async fn run_namesake_with_archive() -> Result<(), Failure> {
+    let cluster = create_stopped_cluster_with_archive().await?;
+    require_no_archive_write(&cluster, MAIN_NAME).await?;
+    require_archiving(&cluster).await
+}
+
+async fn require_archiving(cluster: &Rc<Cluster>) -> Result<(), Failure> {
+    cluster.start_machines(2).await?;
+    let time = get_timestamp();
+    sleep(RUN_TIME).await;
+    Ok(require_complete_time(cluster, Some(time)).await?)
+}
+
+async fn require_no_archive_write(
+    cluster: &Cluster,
+    main_name: &'static str,
+) -> Result<(), Failure> {
     let options = CopyOptions { main_name, log_bucket_numbers: Vec::new(), allows_adoption: false };
     let (copy, writes) =
-        (cluster.create_copy_node(options).machine, observe_archive_writes(&cluster, true));
-    let outage = random::generate_bool(0.5).then(|| cut_copy_from_archive(&cluster));
+        (cluster.create_copy_node(options).machine, observe_archive_writes(cluster, true));
+    // The declared copy is refused without that evidence.
+    if main_name != COPY_NAME {
+        touch_copied_objects(cluster).await;
+    }
+    let outage = random::generate_bool(0.5).then(|| cut_copy_from_archive(cluster));
     copy.start();
     sleep(Duration::from_secs(5)).await;
     drop(outage);

@@ -81,6 +81,8 @@ pub enum Scenario {
     RecoveryWithoutFork,
     /// The same if a snapshot passes those changes before their chunk is stored.
     BaseWithUnarchivedCopyMark,
+    /// A fork and the deletion of its source are archived between two attempts at a recovery.
+    ContinuedRecovery,
     /// The owner dies between a restore's commit and its response.
     RepeatedRestore,
     /// The pages of a deleted database leave the packs that it has shared with another.
@@ -123,6 +125,16 @@ pub enum Scenario {
     GapAfterIdleTime,
     /// Recoveries to the times around moves and takeovers.
     ArchiveThroughNewOwners,
+    /// The same with a retention of 0, and chunks that are delayed before each kill.
+    NewOwnersWithoutHistory,
+    /// The main bucket is lost while restarted nodes wait for the archive.
+    MainBucketLossAfterStart,
+    /// Earlier states after the loss of a log bucket with records that a snapshot has.
+    HistoryAfterLostLogTail,
+    /// A log bucket is lost just after the name of a deleted database was reused.
+    RepairAfterReusedName,
+    /// Nodes restart after the history's blobs have left the retired log buckets.
+    StartAfterCopiedBlobs,
     /// A recovery to a time before an outage of the archive, during which the owner was killed.
     TakeoverDuringArchiveOutage,
     /// All objects of the archive are deleted beside running nodes.
@@ -139,6 +151,8 @@ pub enum Scenario {
     MainBucketLossAfterLargeReplay,
     /// The same with unarchived records that snapshots have passed. It fails.
     MainBucketLossAfterLargeTakeover,
+    /// The same after a stall of the archive of up to a minute, and a kill or a drain.
+    MainBucketLossAfterStall,
     /// A recovery brings back a database whose name another one has had.
     RecoveryOfReusedName,
     /// A recovery to a time after a clock that was ahead has been corrected.
@@ -205,6 +219,8 @@ pub enum Scenario {
     BucketEmptiedAfterSeal,
     /// An export without one log bucket finds a batch in only one of the others.
     ExportOfSingleCopy,
+    /// The same with credentials that allow no write.
+    ReadOnlyExportOfSingleCopy,
     /// The batches after the last heartbeat of a killed node are deleted, and its peers notice.
     DeletedLatestBatchesBesidePeers,
     /// Random faults of zones, with a copy of the main bucket and an abandonment of log buckets.
@@ -219,6 +235,12 @@ pub enum Scenario {
     CopyOfStoppedOriginal,
     /// The same with a copy that has the name of the original.
     NamesakeOfStoppedOriginal,
+    /// The same if the copy has the original's modification times too, which is a known issue.
+    NamesakeWithOriginalTimes,
+    /// Such a namesake names the original's archive.
+    NamesakeWithArchive,
+    /// A copy that the original has outrun is to adopt the log buckets.
+    AdoptionByOutdatedCopy,
     /// The same with an original that records no generation.
     RehearsedUpgrade,
     /// All log buckets change beside a running node, and the main bucket has no generation.
@@ -737,6 +759,7 @@ impl Scenario {
             Self::ChangesAfterFastCommit => {
                 history::wrong_clocks::run_changes_after_fast_commit().await
             }
+            Self::ContinuedRecovery => history::forks::run_continued_recovery().await,
             Self::RecoveryWithoutFork => history::forks::run_recovery_without_fork().await,
             Self::BaseWithUnarchivedCopyMark => {
                 history::forks::run_base_with_unarchived_copy_mark().await
@@ -773,8 +796,31 @@ impl Scenario {
             Self::BaseAheadOfChunks => history::archive_rules::run_base_ahead_of_chunks().await,
             Self::GapAfterIdleTime => history::archive_rules::run_gap_after_idle_time().await,
             Self::ArchiveThroughNewOwners => {
-                history::archive_rules::run_archive_through_new_owners().await
+                history::archive_rules::run_archive_through_new_owners(true).await
             }
+            Self::NewOwnersWithoutHistory => {
+                history::archive_rules::run_archive_through_new_owners(false).await
+            }
+            Self::MainBucketLossAfterStart => {
+                history::archive_gaps::run_main_bucket_loss_after_start().await
+            }
+            Self::HistoryAfterLostLogTail => {
+                history::lost_records::run_history_after_lost_log_tail().await
+            }
+            Self::RepairAfterReusedName => {
+                history::lost_records::run_repair_after_reused_name().await
+            }
+            Self::StartAfterCopiedBlobs => {
+                history::lost_records::run_start_after_copied_blobs().await
+            }
+            Self::AdoptionByOutdatedCopy => {
+                copied_main_bucket::run_adoption_by_outdated_copy().await
+            }
+            Self::NamesakeWithArchive => copied_main_bucket::run_namesake_with_archive().await,
+            Self::NamesakeWithOriginalTimes => {
+                copied_main_bucket::run_copy_of_stopped_original(MAIN_NAME, false).await
+            }
+
             Self::TakeoverDuringArchiveOutage => {
                 history::archive_rules::run_takeover_during_archive_outage().await
             }
@@ -785,6 +831,10 @@ impl Scenario {
             Self::GapWithoutBase => history::archive_gaps::run_gap_without_base().await,
             Self::ReportOfReplacedOwner => {
                 history::archive_gaps::run_report_of_replaced_owner().await
+            }
+            Self::MainBucketLossAfterStall => {
+                let burst = Some(history::archive_gaps::UnarchivedBurst::Stall);
+                history::archive_gaps::run_archive_without_main_bucket(burst).await
             }
             Self::MainBucketLossAfterLargeTakeover => {
                 let burst = history::archive_gaps::UnarchivedBurst::BeforeCheckpoint;
@@ -853,7 +903,7 @@ impl Scenario {
                 copied_main_bucket::run_renamed_copy_of_stopped_original().await
             }
             Self::NamesakeOfStoppedOriginal => {
-                copied_main_bucket::run_copy_of_stopped_original(MAIN_NAME).await
+                copied_main_bucket::run_copy_of_stopped_original(MAIN_NAME, true).await
             }
             Self::ChangeWithoutGeneration => {
                 copied_main_bucket::run_change_without_generation().await
@@ -905,7 +955,8 @@ impl Scenario {
                 zone_outages::run_late_start_with_outdated_buckets().await
             }
             Self::BucketEmptiedAfterSeal => zone_rules::run_bucket_emptied_after_seal().await,
-            Self::ExportOfSingleCopy => zone_rules::run_export_of_single_copy().await,
+            Self::ExportOfSingleCopy => zone_rules::run_export_of_single_copy(false).await,
+            Self::ReadOnlyExportOfSingleCopy => zone_rules::run_export_of_single_copy(true).await,
             Self::DeletedLatestBatchesBesidePeers => {
                 named_damage::run_deleted_log_end_beside_peers().await
             }

@@ -304,16 +304,20 @@ pub async fn run_bucket_emptied_after_seal() -> Script {
     .await
 }
 
-/// Only `A` has a batch of a killed owner. An export without `B` shows it, and a sealer without `A` discards it.
-pub async fn run_export_of_single_copy() -> Script {
+/// Only `A` has a batch of a killed owner. An export without `B` shows it, and a sealer without `A` must keep it.
+pub async fn run_export_of_single_copy(is_read_only: bool) -> Script {
     run_zone_script(async |cluster, owner| {
         let uploads = cluster.hold_uploads(owner, &[B, C]);
         cluster.start_on_owner(owner, OperationKind::Write).await;
         owner.machine.kill();
         uploads.discard_messages();
         let outage = cluster.hold_bucket_requests(TOOL_MACHINE, &[B], |_| true);
+        let refusal = cluster.intercept_store(Phase::Request, Effect::Fail, move |request| {
+            is_read_only && (request.machine, request.method) == (TOOL_MACHINE, Method::Put)
+        });
         let files = cluster.read_files_from_bucket().await?;
         outage.discard_messages();
+        drop(refusal);
         cluster.seal_without(owner, &[A]).await;
         require(cluster.read_files_from_bucket().await? == files, || {
             "a takeover has discarded an exported commit".to_owned()

@@ -186,9 +186,13 @@ fn archive_gets_commits_after_a_large_replay_and_the_loss_of_the_main_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "after a takeover after a burst, the report is")]
 fn archive_gets_commits_after_a_large_takeover_and_the_loss_of_the_main_bucket() {
     assert_seeds_pass(Scenario::MainBucketLossAfterLargeTakeover, 3);
+}
+
+#[test]
+fn archive_gets_commits_after_a_stall_a_new_owner_and_the_loss_of_the_main_bucket() {
+    assert_seeds_pass(Scenario::MainBucketLossAfterStall, 12);
 }
 
 #[test]
@@ -234,4 +238,34 @@ fn archive_is_not_continued_from_a_copy_with_an_equal_checkpoint() {
 #[test]
 fn archive_is_not_continued_from_a_copy_of_the_main_bucket() {
     assert_seeds_pass(Scenario::ArchiveAfterRestoredBucket, 8);
+}
+
+#[test]
+fn takeovers_leave_no_gap_in_the_archive_without_a_history() {
+    assert_seeds_pass(Scenario::NewOwnersWithoutHistory, 6);
+}
+
+#[test]
+fn archive_starts_although_the_main_bucket_is_lost_just_after_a_restart() {
+    assert_seeds_pass(Scenario::MainBucketLossAfterStart, 4);
+}
+
+#[test]
+fn lost_end_of_a_log_blocks_no_earlier_state() {
+    assert_seeds_pass(Scenario::HistoryAfterLostLogTail, 12);
+}
+
+#[test]
+fn repair_brings_back_no_database_whose_name_was_reused() {
+    assert_seeds_pass(Scenario::RepairAfterReusedName, 6);
+}
+
+#[test]
+fn retired_log_buckets_are_not_listed_once_their_blobs_are_copied() {
+    assert_seeds_pass(Scenario::StartAfterCopiedBlobs, 2);
+}
+
+#[test]
+fn continued_recovery_has_one_state_of_a_fork_and_its_source() {
+    assert_seeds_pass(Scenario::ContinuedRecovery, 3);
 }

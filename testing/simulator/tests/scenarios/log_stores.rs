@@ -12,10 +12,25 @@ fn copy_writes_nothing_to_the_log_buckets_of_its_original() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a namesake of a stopped main bucket counts as that bucket")]
 fn namesake_writes_nothing_to_the_log_buckets_of_a_stopped_original() {
+    assert_seeds_pass(Scenario::NamesakeOfStoppedOriginal, 12);
+}
+
+#[test]
+fn namesake_writes_nothing_to_the_archive_of_a_stopped_original() {
+    assert_seeds_pass(Scenario::NamesakeWithArchive, 4);
+}
+
+#[test]
+fn outdated_copy_does_not_adopt_the_log_buckets() {
+    assert_seeds_pass(Scenario::AdoptionByOutdatedCopy, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a namesake of a stopped main bucket counts as that bucket")]
+fn namesake_with_equal_times_writes_nothing_to_the_log_buckets_of_a_stopped_original() {
     let failure_count =
-        count_failures(Scenario::NamesakeOfStoppedOriginal, 4, "a copy has written");
+        count_failures(Scenario::NamesakeWithOriginalTimes, 4, "a copy has written");
     assert_eq!(
         failure_count, 0,
         "known issue: a namesake of a stopped main bucket counts as that bucket"
@@ -107,9 +122,15 @@ fn replaced_owner_commits_nothing_in_a_bucket_that_is_emptied_beneath_its_connec
 }
 
 #[test]
-#[should_panic(expected = "known issue: an export without one log bucket shows a pending commit")]
 fn takeover_discards_no_commit_of_an_export_without_one_log_bucket() {
-    let failure_count = count_failures(Scenario::ExportOfSingleCopy, 2, "a takeover has discarded");
+    assert_seeds_pass(Scenario::ExportOfSingleCopy, 6);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an export without one log bucket shows a pending commit")]
+fn takeover_discards_no_commit_of_a_read_only_export_without_one_log_bucket() {
+    let failure_count =
+        count_failures(Scenario::ReadOnlyExportOfSingleCopy, 2, "a takeover has discarded");
     assert_eq!(
         failure_count, 0,
         "known issue: an export without one log bucket shows a pending commit"
@@ -147,11 +168,8 @@ fn declared_copy_does_not_take_the_archive_of_an_earlier_release() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an archive of 0.5.0 names no main bucket")]
 fn undeclared_copy_does_not_take_the_archive_of_an_earlier_release() {
-    let failure_count =
-        count_failures(Scenario::UndeclaredCopyWithUnnamedArchive, 2, "a copy has written");
-    assert_eq!(failure_count, 0, "known issue: an archive of 0.5.0 names no main bucket");
+    assert_seeds_pass(Scenario::UndeclaredCopyWithUnnamedArchive, 6);
 }
 
 #[test]

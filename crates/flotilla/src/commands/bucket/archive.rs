@@ -145,7 +145,7 @@ fn select_range(
     let clamp = |offset: u64| bytes.len().min(offset as usize);
     let bytes = range
         .map_or_else(|| bytes.clone(), |range| bytes.slice(clamp(range.start)..clamp(range.end)));
-    Ok(StoredObject { bytes, version: ObjectVersion::default() })
+    Ok(StoredObject { bytes, ..StoredObject::default() })
 }
 
 impl ArchiveView {

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_format::keys::{format_blob_prefix, format_node_key};
 use flotilla_format::{BlobPart, IncarnationId, NodeRecord, NodeStatus, StoredFormat};
 use flotilla_store::{LogBucketState, ObjectEntry, ObjectError, Store};
@@ -11,6 +12,8 @@ use futures::{StreamExt, stream};
 
 use crate::quorum::BucketSet;
 
+/// An empty object beside the copies, which is deleted with them.
+const COMPLETION_NAME: &str = "copied";
 const MAX_CONCURRENT_COPIES: usize = 8;
 /// A bucket that takes longer is asked again in the next call.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -39,6 +42,11 @@ pub async fn copy_blobs_to_main_bucket(
     let (runtime, prefix) = (store.get_runtime(), format_blob_prefix(incarnation));
     let mut copied_keys =
         BTreeSet::from_iter(store.list(&prefix).await.into_iter().map(|entry| entry.key));
+    // The retired buckets may be deleted afterwards, so no later call could find that out.
+    let completion_key = format!("{prefix}{COMPLETION_NAME}");
+    if copied_keys.contains(&completion_key) {
+        return Ok(true);
+    }
     let (mut listed_keys, mut listing_count) = (BTreeSet::new(), 0);
     // The listings of a quorum have each durable blob.
     let (min_listing_count, mut is_complete) =
@@ -64,6 +72,9 @@ pub async fn copy_blobs_to_main_bucket(
             copied_keys.extend(key);
         }
         is_complete = listing_count >= min_listing_count && listed_keys.is_subset(&copied_keys);
+    }
+    if is_complete {
+        store.put(&completion_key, Bytes::new()).await;
     }
     if is_complete && !listed_keys.is_empty() {
         tracing::info!(%incarnation, "copied the large commits of a log's history to the main bucket");

@@ -1,18 +1,21 @@
 //! Binds an archive to one main bucket, so that no copy of that bucket writes to it.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
 use flotilla_format::archive::{
-    ArchiveProgress, MAIN_NAME_TAG, PROGRESS_PREFIX, ReportOrigin, TIMELINE_KEY, Timeline,
-    WRITER_TAG,
+    ArchiveProgress, COPY_TIME_TAG, MAIN_NAME_TAG, PROGRESS_PREFIX, ReportOrigin, TIMELINE_KEY,
+    Timeline, WRITER_TAG,
 };
 use flotilla_format::keys::{format_heartbeat_key, format_node_key};
 use flotilla_format::{
-    IncarnationId, NodeRecord, NodeStatus, StoredFormat, decode_with_field, encode_with_field,
+    IncarnationId, NodeRecord, NodeStatus, StoredFormat, append_field, decode_with_field,
+    encode_with_field,
 };
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store, StoredObject, decode_object};
-use futures::future::join_all;
+use futures::future::{join_all, select};
 
 use super::progress::{SECOND_REPORT_SUFFIX, list_report_keys};
 
@@ -20,6 +23,10 @@ use super::progress::{SECOND_REPORT_SUFFIX, list_report_keys};
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(3);
 /// The same for a report without an origin, which changes and has a time only with its chunks.
 const MAX_CHUNK_INTERVAL: Duration = Duration::from_secs(8);
+/// The age of an object is the difference of two times that are rounded to seconds.
+const MAX_AGE_ERROR_SECONDS: u64 = 2;
+/// Half of the time by which a recovery may be behind.
+const MAIN_BUCKET_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +53,8 @@ pub enum BindingError {
 #[derive(Clone)]
 pub struct ArchiveBinding {
     pub main_name: String,
+    /// See `OriginTime::copy_time`.
+    pub copy_time: u64,
     /// The cluster's URL if this process reaches the archive by another one. A bucket of that name at another endpoint
     /// may be another bucket, so an empty one is then refused.
     pub other_url: Option<String>,
@@ -56,14 +65,22 @@ struct StoredTimeline {
     timeline: Timeline,
     /// `None` if an earlier release has written it.
     main_name: Option<String>,
+    copy_time: u64,
+    /// Whether the main bucket's object `timeline` was written after this one, which is a copy of it.
+    precedes_main: bool,
     condition: PutCondition,
 }
 
 impl StoredTimeline {
     fn from_object(object: StoredObject) -> Result<Self, ObjectError> {
-        let (timeline, main_name) = decode_with_field(&object.bytes, MAIN_NAME_TAG)
-            .map_err(|error| ObjectError::Unreadable(TIMELINE_KEY.to_owned(), error))?;
-        Ok(Self { timeline, main_name, condition: PutCondition::Matches(object.version) })
+        let convert_error = |error| ObjectError::Unreadable(TIMELINE_KEY.to_owned(), error);
+        let (timeline, main_name) =
+            decode_with_field(&object.bytes, MAIN_NAME_TAG).map_err(convert_error)?;
+        let (_, copy_time) = decode_with_field::<Timeline, _>(&object.bytes, COPY_TIME_TAG)
+            .map_err(convert_error)?;
+        let (copy_time, condition) =
+            (copy_time.unwrap_or(0), PutCondition::Matches(object.version));
+        Ok(Self { timeline, main_name, copy_time, precedes_main: false, condition })
     }
 }
 
@@ -91,13 +108,45 @@ impl ArchiveBinding {
         if find_foreign_writer(store, archive).await.is_some() {
             return Err(BindingError::InUse);
         }
-        self.store_main_name(archive, stored).await;
+        self.store_main_name(archive, stored.timeline, stored.condition).await;
         self.check_archive(store, archive).await
     }
 
     /// Returns once this process may write to `archive`. A name does not expose a copy with the original's name, and
     /// an archive of an earlier release has none, so this also waits for the last reports of stopped nodes.
     pub(super) async fn bind_archive(
+        &self,
+        store: &Store,
+        archive: &Store,
+    ) -> Result<(), BindingError> {
+        let binding = pin!(self.bind_with_main_bucket(store, archive));
+        select(binding, pin!(self.bind_without_main_bucket(store, archive))).await.factor_first().0
+    }
+
+    /// With log stores, commits go on without the main bucket. An archive that names it then needs no further evidence.
+    async fn bind_without_main_bucket(
+        &self,
+        store: &Store,
+        archive: &Store,
+    ) -> Result<(), BindingError> {
+        let runtime = store.get_runtime();
+        loop {
+            runtime.sleep(POLL_INTERVAL).await;
+            let read = runtime.run_with_timeout(MAIN_BUCKET_TIMEOUT, store.get(TIMELINE_KEY, None));
+            if read.await.is_none()
+                && store
+                    .get_log_buckets()
+                    .is_some_and(|buckets| !buckets.get_current_ids().is_empty())
+                && let Some(object) = archive.get(TIMELINE_KEY, None).await
+                && let stored @ StoredTimeline { main_name: Some(_), .. } =
+                    StoredTimeline::from_object(object)?
+            {
+                return self.check_main_name(&stored);
+            }
+        }
+    }
+
+    async fn bind_with_main_bucket(
         &self,
         store: &Store,
         archive: &Store,
@@ -109,7 +158,7 @@ impl ArchiveBinding {
                 Some(ForeignWriter::Proven) => return Err(BindingError::InUse),
                 Some(ForeignWriter::Possible) => {}
                 None if stored.main_name.is_some() => return Ok(()),
-                None => self.store_main_name(archive, stored).await,
+                None => self.store_main_name(archive, stored.timeline, stored.condition).await,
             }
         }
     }
@@ -120,15 +169,23 @@ impl ArchiveBinding {
     }
 
     fn check_main_name(&self, stored: &StoredTimeline) -> Result<(), BindingError> {
-        let other_name = stored.main_name.clone().filter(|name| *name != self.main_name);
-        other_name.map_or(Ok(()), |name| Err(BindingError::OtherMainBucket(name)))
+        let owner = match &stored.main_name {
+            Some(name) if *name != self.main_name => name.clone(),
+            Some(name) if stored.copy_time != self.copy_time => format!("an earlier bucket {name}"),
+            None if stored.precedes_main && !is_mutated(Mutation::IgnoreModificationTimes) => {
+                "a cluster of an earlier release".to_owned()
+            }
+            _ => return Ok(()),
+        };
+        Err(BindingError::OtherMainBucket(owner))
     }
 
     /// It has no effect if another node has been first.
-    async fn store_main_name(&self, archive: &Store, stored: StoredTimeline) {
-        let bytes = encode_with_field(&stored.timeline, MAIN_NAME_TAG, &self.main_name);
+    async fn store_main_name(&self, archive: &Store, timeline: Timeline, condition: PutCondition) {
+        let bytes = encode_with_field(&timeline, MAIN_NAME_TAG, &self.main_name);
+        let bytes = append_field(&bytes, COPY_TIME_TAG, &self.copy_time);
         let (PutOutcome::Stored(_) | PutOutcome::Superseded(_)) =
-            archive.put_if(TIMELINE_KEY, bytes, stored.condition).await;
+            archive.put_if(TIMELINE_KEY, bytes, condition).await;
     }
 
     /// Creates the timeline in each bucket that lacks it, and requires equal ones.
@@ -142,14 +199,15 @@ impl ArchiveBinding {
             if let (None, Some(url)) = (&object, &self.other_url) {
                 return Err(BindingError::Empty(url.clone()));
             }
-            let timeline = read_or_create_timeline(store).await?;
+            let age = object.as_ref().and_then(|object| compute_age(archive, object));
+            let (timeline, main_age) = read_or_create_timeline(store).await?;
             let Some(object) = object else {
-                let stored =
-                    StoredTimeline { timeline, main_name: None, condition: PutCondition::Absent };
-                self.store_main_name(archive, stored).await;
+                self.store_main_name(archive, timeline, PutCondition::Absent).await;
                 continue;
             };
-            let stored = StoredTimeline::from_object(object)?;
+            let precedes_main =
+                main_age.is_some_and(|main_age| Some(main_age + MAX_AGE_ERROR_SECONDS) < age);
+            let stored = StoredTimeline { precedes_main, ..StoredTimeline::from_object(object)? };
             return (stored.timeline == timeline)
                 .then_some(stored)
                 .ok_or(BindingError::OtherCluster);
@@ -157,15 +215,21 @@ impl ArchiveBinding {
     }
 }
 
-async fn read_or_create_timeline(store: &Store) -> Result<Timeline, ObjectError> {
+/// Returns the seconds since the write of an object that was just read. The clocks of two stores need not agree on that.
+fn compute_age(store: &Store, object: &StoredObject) -> Option<u64> {
+    store.get_server_time()?.as_secs().checked_sub(object.modified_time?)
+}
+
+/// Also returns the age of one that has existed.
+async fn read_or_create_timeline(store: &Store) -> Result<(Timeline, Option<u64>), ObjectError> {
     if let Some(object) = store.get(TIMELINE_KEY, None).await {
-        return decode_object(TIMELINE_KEY, &object.bytes);
+        return Ok((decode_object(TIMELINE_KEY, &object.bytes)?, compute_age(store, &object)));
     }
     let runtime = store.get_runtime();
     let (id, start_time_ms) =
         (runtime.generate_random_u64(), runtime.get_unix_time().as_millis() as u64);
     let outcome = store.swap_value(TIMELINE_KEY, None, Timeline { id, start_time_ms }).await?;
-    Ok(outcome.into_current().value)
+    Ok((outcome.into_current().value, None))
 }
 
 /// A node that keeps writing reports to the archive, and no heartbeats to the main bucket.

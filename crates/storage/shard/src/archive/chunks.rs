@@ -113,6 +113,7 @@ impl ChunkWriter<'_> {
             let continuation = self.archiver.find_continuation(shard, self.archive).await;
             Continuation { sequence: self.sequence, repeated_record: self.repeated_record } =
                 continuation.map_err(|Divergence| ChunkError::Divergence)?;
+            context.log.set_archived_sequence(shard.id, self.sequence);
         };
         let (last_sequence, last_lsn) = shard
             .lock_if_serving()
@@ -345,6 +346,7 @@ impl ChunkWriter<'_> {
             metrics::counter!("flotilla_archive_bytes_total").increment(size as u64);
             self.archive.state.lock().named_packs.extend(packs);
             (self.sequence, self.repeated_record) = (last, None);
+            context.log.set_archived_sequence(shard, last);
         }
         Ok(())
     }

@@ -103,8 +103,14 @@ impl Archiver {
             state.record_gap();
             return Ok(Continuation { sequence: checkpoint, repeated_record: None });
         }
-        // The claim has not replayed the record of its checkpoint, which only the history has.
-        if !is_first_check || continuation.sequence == shard.claimed.checkpoint {
+        // The claim has not replayed the record of its checkpoint, which only the history has. Nor has it read an earlier
+        // one that the previous owner has recorded as archived.
+        let is_recorded =
+            self.context.log.get_archived_sequence(shard.id) == Some(continuation.sequence);
+        if !is_first_check
+            || continuation.sequence == shard.claimed.checkpoint
+            || is_recorded && continuation.sequence < shard.claimed.checkpoint
+        {
             continuation.repeated_record = None;
         }
         if let Some((sequence, _)) = continuation.repeated_record {

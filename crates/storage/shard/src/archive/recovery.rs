@@ -14,7 +14,7 @@ use flotilla_format::keys::{
 use flotilla_format::{BackupPolicy, ClusterRecord, DatabaseName, PackId, ShardId, StoredFormat};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageStore};
 use flotilla_runtime::Pool;
-use flotilla_store::{ObjectError, PutCondition, Store, TrafficClass, decode_object};
+use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store, TrafficClass, decode_object};
 use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
@@ -24,6 +24,7 @@ use super::expiry::read_backup_policy;
 use super::packs::{PackDamage, read_pack};
 use super::progress::read_reports;
 use super::{RecoveredShard, list_packs};
+use crate::watermark::create_condition;
 
 const MAX_CONCURRENT_SHARDS: usize = 32;
 /// Each has up to about 12 MiB.
@@ -153,7 +154,13 @@ impl Recovery {
         target: &Store,
         record_progress: impl Fn(u64, u64) + Clone + Send + Sync + 'static,
     ) -> Result<RecoveryReport, RecoveryError> {
-        let complete_time_ms = self.mark_target(target).await?.complete_time_ms;
+        let marker = self.mark_target(target).await?;
+        // The archive may have advanced since an interrupted attempt, and a fork and its source must be of one state.
+        // So only the packs of that attempt stay.
+        let keeps_manifests =
+            self.time_ms.is_some() || target.get(CLUSTER_KEY, None).await.is_some();
+        let complete_time_ms =
+            if keeps_manifests { marker.complete_time_ms } else { self.complete_time_ms };
         let mut report = RecoveryReport {
             complete_time_ms,
             deletion_time_ms: complete_time_ms.min(self.pack_time_ms.or(complete_time_ms)),
@@ -165,7 +172,7 @@ impl Recovery {
             manifests.binary_search_by(|entry| entry.key.cmp(&format_manifest_key(*shard))).is_ok()
         };
         let recoveries = stream::iter(0..self.shard_count).map(ShardId).map(|shard| {
-            let is_recovered = has_manifest(&shard);
+            let is_recovered = keeps_manifests && has_manifest(&shard);
             let (recovery, target, record_progress) =
                 (self.clone(), target.clone(), record_progress.clone());
             let task = async move {
@@ -226,7 +233,7 @@ impl Recovery {
             .ok_or(RecoveryError::OtherRecovery)
     }
 
-    /// After an error, `target` has no manifest of the shard, so that no node takes it for empty.
+    /// After an error, it writes no manifest of the shard, so that no node takes it for empty.
     async fn recover_shard(
         &self,
         shard: ShardId,
@@ -268,7 +275,18 @@ impl Recovery {
                 .put_if(&ShardProblems::format_key(shard), problems.encode(), PutCondition::None)
                 .await;
         }
-        target.swap_value(&format_manifest_key(shard), None, recovered.manifest).await?;
+        // With a condition, so that the write of an interrupted attempt cannot land later.
+        let (key, bytes) = (format_manifest_key(shard), recovered.manifest.encode());
+        let mut condition = PutCondition::Absent;
+        while let PutOutcome::Superseded(object) =
+            target.put_if(&key, bytes.clone(), condition).await
+        {
+            // A concurrent attempt has finished, and nodes may have started.
+            if target.get(CLUSTER_KEY, None).await.is_some() {
+                break;
+            }
+            condition = create_condition(object.as_ref());
+        }
         Ok(problems)
     }
 

@@ -48,30 +48,37 @@ impl<'a> StepChain<'a> {
         })
     }
 
-    /// Visits the records of `step` in order, until `visit_record` breaks.
+    /// Visits the records of `step` in order, until `visit_record` breaks. The inner error is that of the first
+    /// unreadable record.
     pub async fn visit_records<T>(
         &self,
         step: &HistoryStep,
         mut visit_record: impl FnMut(Sequence, Record) -> Result<ControlFlow<T>, PageError>,
-    ) -> Result<Option<T>, HistoryError> {
+    ) -> Result<Result<Option<T>, HistoryError>, PageError> {
         let (store, mut known_sequence) = (&self.shard.context.store, step.checkpoint);
         for &(incarnation, last_sequence) in &step.logs {
             let read =
-                self.shard.read_log_range(incarnation, known_sequence, last_sequence, &step.lost);
-            let entries = read.await?;
+                self.shard.read_log_prefix(incarnation, known_sequence, last_sequence, &step.lost);
+            let (entries, result) = read.await;
             known_sequence = last_sequence;
             let reads = stream::iter(entries.into_values()).map(|entry| async move {
                 (entry.sequence, read_record_bytes(store, &entry.payload).await)
             });
             let mut reads = reads.buffered(MAX_CONCURRENT_BLOBS);
             while let Some((sequence, bytes)) = reads.next().await {
-                let record = Record::decode(&bytes?).map_err(PageError::from)?;
+                let record = match bytes {
+                    Ok(bytes) => Record::decode(&bytes)?,
+                    Err(error) => return Ok(Err(error.into())),
+                };
                 if let ControlFlow::Break(output) = visit_record(sequence, record)? {
-                    return Ok(Some(output));
+                    return Ok(Ok(Some(output)));
                 }
                 tokio::task::coop::consume_budget().await;
             }
+            if let Err(error) = result {
+                return Ok(Err(error));
+            }
         }
-        Ok(None)
+        Ok(Ok(None))
     }
 }

@@ -45,6 +45,11 @@ pub(crate) fn describe_event(
 }
 
 impl Shard {
+    pub fn has_unsnapshotted_deletion(&self, name: &DatabaseName) -> bool {
+        let state = self.state.lock();
+        state.contents.deletions.iter().any(|event| event.name == *name && !event.is_reversal)
+    }
+
     /// Visits the events of the steps that are `is_selected`, and then those of `manifest` itself, in order.
     pub(crate) async fn visit_stored_events(
         &self,

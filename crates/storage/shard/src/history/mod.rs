@@ -7,6 +7,7 @@ mod chain;
 mod clocks;
 mod deletions;
 mod expiry;
+mod log_ranges;
 mod rebuild;
 mod restore;
 mod steps;

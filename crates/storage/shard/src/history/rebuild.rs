@@ -3,17 +3,15 @@
 //! Only the database's own records and bases decide where it ends. The end time of a step is a bound on its records,
 //! which a slow snapshot or a wrong clock can make much too late.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use flotilla_budget::{Kind, WriteBudget};
 use flotilla_format::{
-    Change, DatabaseId, DatabaseName, DeletionEvent, HistoryRef, HistoryStep, IncarnationId,
-    Lineage, LogEntry, LostRecords, Manifest, Record, Sequence, StepLocation, TimeReversals,
+    Change, DatabaseId, DatabaseName, DeletionEvent, HistoryRef, HistoryStep, Lineage, Manifest,
+    Record, Sequence, StepLocation, TimeReversals,
 };
-use flotilla_log::{LogReaders, read_log_tail, read_retained_entries};
-use flotilla_pages::{PackReference, PackSet, Version};
+use flotilla_pages::{PackReference, PackSet, PageError, Version};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 
 use super::HistoryError;
@@ -53,19 +51,8 @@ struct Replay {
     /// Not the shard's own, whose entries decide what is deleted.
     packs: PackSet,
     contents: ShardContents,
-}
-
-/// Returns whether the time of `record` is that of a state of its database.
-fn is_timed_change(record: &Record) -> bool {
-    !matches!(
-        record.change,
-        Change::Configure { .. }
-            | Change::Unchanged
-            | Change::Usage { .. }
-            | Change::Sync { .. }
-            | Change::Copied(_)
-            | Change::TimeCorrection
-    )
+    /// The records that have not been visited were not acknowledged before this Unix time.
+    max_time_ms: u64,
 }
 
 impl Rebuild<'_> {
@@ -91,7 +78,7 @@ impl Rebuild<'_> {
         let mut contents = ShardContents::load_snapshot(&packs, &WriteBudget::new(u64::MAX), &base);
         contents.load_databases(&packs, Some([self.name.clone()].into())).await?;
         contents.databases.retain(|_, database| database.metadata.id.get_lineage() == self.lineage);
-        Ok(Replay { step_number, step, packs, contents })
+        Ok(Replay { step_number, max_time_ms: step.start_time_ms, step, packs, contents })
     }
 
     fn get_database<'a>(&self, replay: &'a Replay) -> Option<&'a Database> {
@@ -102,13 +89,17 @@ impl Rebuild<'_> {
         Some(self.get_database(replay)?.get_logged_version().clone())
     }
 
-    /// Applies the database's records before the first that `is_end`, which it returns.
+    /// Applies the database's records before the first that `is_end`, which it returns. See `visit_records` for the
+    /// errors.
     async fn replay_until(
         &self,
-        Replay { step, packs, contents, .. }: &mut Replay,
+        Replay { step, packs, contents, max_time_ms, .. }: &mut Replay,
         is_end: impl Fn(Sequence, &Record) -> bool,
-    ) -> Result<Option<(Sequence, Record)>, HistoryError> {
+    ) -> Result<Result<Option<(Sequence, Record)>, HistoryError>, PageError> {
         let apply_record = |sequence, record: Record| {
+            if record.change.is_timed() {
+                *max_time_ms = record.unix_time_ms.max(*max_time_ms);
+            }
             if !self.is_own_record(&record) {
                 return Ok(ControlFlow::Continue(()));
             } else if is_end(sequence, &record) {
@@ -130,28 +121,68 @@ impl Rebuild<'_> {
         end_sequence: Sequence,
     ) -> Result<Option<Arc<Version>>, HistoryError> {
         let mut replay = self.load_base(|step| end_sequence <= step.target.last_sequence).await?;
-        self.replay_until(&mut replay, |sequence, _| end_sequence <= sequence).await?;
-        Ok(self.get_version(&replay))
+        let result = self.replay_until(&mut replay, |sequence, _| end_sequence <= sequence).await?;
+        let version = self.get_version(&replay);
+        if let Err(error) = result {
+            let start_time_ms = self.chain.manifest.history.start_time_ms;
+            let event =
+                self.find_event(start_time_ms, |event| event.sequence == end_sequence).await?;
+            let identities = event.zip(version.as_ref()).map(|(event, version)| {
+                (event.metadata.id, event.transaction_id)
+                    == (version.database_id, version.transaction_id)
+            });
+            identities.filter(|is_equal| *is_equal).ok_or(error)?;
+        }
+        Ok(version)
     }
 
-    /// Returns the first deletion or undelete after `time_ms` and after record `correction` that a snapshot has.
+    /// Returns whether the unreadable records of the step of `replay` have no change of the database up to `time_ms`.
+    /// A log bucket may have been lost with records that only a snapshot had passed.
+    async fn is_gap_harmless(&self, replay: &Replay, time_ms: u64) -> bool {
+        if replay.max_time_ms > time_ms {
+            return true;
+        }
+        let (Some(version), true) =
+            (self.get_version(replay), replay.step_number < self.chain.last_number)
+        else {
+            return false;
+        };
+        let next = self.load_base(|step| replay.step_number < step.number).await;
+        let next = next.as_ref().ok().and_then(|next| self.get_database(next));
+        next.is_some_and(|next| {
+            next.metadata.id == version.database_id
+                && next.metadata.last_commit_at_ms > time_ms
+                && next.stored.transaction_id == version.transaction_id + 1
+        })
+    }
+
+    /// Returns the first deletion or undelete after `time_ms` that a snapshot has, and that `is_match`.
+    async fn find_event(
+        &self,
+        time_ms: u64,
+        is_match: impl Fn(&DeletionEvent) -> bool,
+    ) -> Result<Option<DeletionEvent>, HistoryError> {
+        let mut found = None;
+        let find_event = |events: &[DeletionEvent]| {
+            let mut events = events.iter().filter(|event| {
+                event.metadata.id.get_lineage() == self.lineage
+                    && event.unix_time_ms > time_ms
+                    && is_match(event)
+            });
+            found = found.take().or_else(|| events.next().cloned());
+        };
+        let StepChain { shard, manifest, .. } = &self.chain;
+        shard.visit_stored_events(manifest, |step| step.end_time_ms > time_ms, find_event).await?;
+        Ok(found)
+    }
+
     async fn find_later_event(
         &self,
         time_ms: u64,
         correction: Sequence,
     ) -> Result<Option<Sequence>, HistoryError> {
-        let mut sequence = None;
-        let find_event = |events: &[DeletionEvent]| {
-            let mut events = events.iter().filter(|event| {
-                event.metadata.id.get_lineage() == self.lineage
-                    && event.unix_time_ms > time_ms
-                    && event.sequence > correction
-            });
-            sequence = sequence.or(events.next().map(|event| event.sequence));
-        };
-        let StepChain { shard, manifest, .. } = &self.chain;
-        shard.visit_stored_events(manifest, |step| step.end_time_ms > time_ms, find_event).await?;
-        Ok(sequence)
+        let event = self.find_event(time_ms, |event| event.sequence > correction).await?;
+        Ok(event.map(|event| event.sequence))
     }
 
     /// Returns whether the base of `replay` has a change after `time_ms`. `event` is a result of `find_later_event`.
@@ -195,7 +226,7 @@ impl Rebuild<'_> {
                     Ok(ControlFlow::<()>::Continue(()))
                 };
                 if replay.step.checkpoint < *sequences.end() {
-                    self.chain.visit_records(&replay.step, record_correction).await?;
+                    self.chain.visit_records(&replay.step, record_correction).await??;
                 }
                 if correction.is_some() || !self.is_later_base(&replay, time_ms, event) {
                     return Ok(Some((replay, correction)));
@@ -237,14 +268,18 @@ impl Rebuild<'_> {
             }
         }
         let is_end = |sequence, record: &Record| {
-            Some(sequence) > correction && is_timed_change(record) && record.unix_time_ms > time_ms
+            Some(sequence) > correction && record.change.is_timed() && record.unix_time_ms > time_ms
         };
         match self.replay_until(&mut replay, is_end).await? {
-            Some((sequence, record)) => {
+            Ok(Some((sequence, record))) => {
                 self.check_reversals(time_ms, sequence, &record, reversals).await?
             }
-            None if end_number > self.chain.last_number => {}
-            None => {
+            Err(_)
+                if reversals.list_crossing_records(time_ms).is_empty()
+                    && self.is_gap_harmless(&replay, time_ms).await => {}
+            Err(error) => return Err(error),
+            Ok(None) if end_number > self.chain.last_number => {}
+            Ok(None) => {
                 let cause = || format!("step {} lacks its next commit", replay.step_number);
                 return Err(end_error.unwrap_or_else(|| HistoryError::Incomplete(cause())));
             }
@@ -274,7 +309,7 @@ impl Rebuild<'_> {
         let find_earlier_time = |sequence, record: Record| {
             let is_reversed = sequence > end_sequence
                 && self.is_own_record(&record)
-                && (is_timed_change(&record) || record.change == Change::TimeCorrection)
+                && (record.change.is_timed() || record.change == Change::TimeCorrection)
                 && record.unix_time_ms <= time_ms;
             Ok(match is_reversed {
                 true => ControlFlow::Break(record.unix_time_ms),
@@ -287,7 +322,7 @@ impl Rebuild<'_> {
                 let next_sequence = (known_sequence + 1).max(*sequences.start());
                 let (number, step) =
                     self.chain.find_step(|step| next_sequence <= step.target.last_sequence).await?;
-                if let Some(next_ms) = self.chain.visit_records(&step, find_earlier_time).await? {
+                if let Some(next_ms) = self.chain.visit_records(&step, find_earlier_time).await?? {
                     return Err(HistoryError::ReversedTimes {
                         first_ms: end.unix_time_ms,
                         next_ms,
@@ -327,56 +362,5 @@ impl Shard {
         let packs =
             version.layers.iter().filter_map(|layer| open_packs.remove(&layer.reference.pack));
         Ok(EarlierVersion { _packs: packs.collect(), version })
-    }
-
-    /// Returns all records after `known_sequence` up to `last_sequence` that are not `lost`.
-    pub(crate) async fn read_log_range(
-        &self,
-        incarnation: IncarnationId,
-        known_sequence: Sequence,
-        last_sequence: Sequence,
-        lost: &LostRecords,
-    ) -> Result<BTreeMap<Sequence, LogEntry>, HistoryError> {
-        let store = &self.context.store;
-        let find_missing = |entries: &BTreeMap<Sequence, LogEntry>| {
-            let get_next = |sequence: Sequence| {
-                Some(lost.skip_from(sequence.saturating_add(1)))
-                    .filter(|next| *next <= last_sequence)
-            };
-            std::iter::successors(get_next(known_sequence), |sequence| get_next(*sequence))
-                .find(|sequence| !entries.contains_key(sequence))
-        };
-        let sequences = known_sequence + 1..=last_sequence;
-        let (mut entries, mut error) =
-            read_retained_entries(store, incarnation, self.id, sequences).await;
-        // The latest records of a log that is not sealed are in its slots, or have reached a segment since.
-        if let Some(first_missing) = find_missing(&entries) {
-            let tail = if incarnation == self.context.incarnation {
-                let log = self.context.log.locate_records(self.id, last_sequence);
-                let reader = LogReaders::new(store.clone()).open_reader(incarnation);
-                reader.read_entries(self.id, first_missing - 1, &log, lost).await.0
-            } else {
-                read_log_tail(store, incarnation).await?.1
-            };
-            let sequences = first_missing..=last_sequence;
-            let tail = tail
-                .into_iter()
-                .filter(|entry| entry.shard == self.id && sequences.contains(&entry.sequence));
-            entries.extend(tail.map(|entry| (entry.sequence, entry)));
-        }
-        if let Some(first_missing) = find_missing(&entries) {
-            let later_entries;
-            (later_entries, error) =
-                read_retained_entries(store, incarnation, self.id, first_missing..=last_sequence)
-                    .await;
-            entries.extend(later_entries);
-        }
-        entries.retain(|sequence, _| lost.skip_from(*sequence) == *sequence);
-        let Some(sequence) = find_missing(&entries) else { return Ok(entries) };
-        let cause = format!(
-            "the log of incarnation {incarnation} lacks record {sequence} of shard {}",
-            self.id
-        );
-        Err(error.map_or(HistoryError::Incomplete(cause), HistoryError::from))
     }
 }

@@ -35,18 +35,19 @@ impl Shard {
             lost: base.lost.clone(),
             packs: Vec::new(),
             deletions: Vec::new(),
+            start_time_ms: 0,
         }
     }
 
     /// Returns the history of the manifest that follows `base` with the checkpoint `last_sequence`. `deletions` are
-    /// those between the two, and no commit up to there is after `last_commit_ms`. The step is stored once `writer`
+    /// those between the two, whose changes are from `start_time_ms` to `last_commit_ms`. The step is stored once `writer`
     /// has finished. Call it under the lock of `stored`.
     pub(crate) async fn write_history_step(
         &self,
         writer: &mut PackWriter<'_>,
         base: &Manifest,
         last_sequence: Sequence,
-        last_commit_ms: u64,
+        (start_time_ms, last_commit_ms): (u64, u64),
         deletions: Vec<DeletionEvent>,
     ) -> ShardHistory {
         let (context, mut history) = (&self.context, base.history.clone());
@@ -72,6 +73,7 @@ impl Shard {
         packs.extend(swept_packs.into_iter().flatten());
         let mut step = HistoryStep {
             packs: packs.iter().copied().collect(),
+            start_time_ms,
             ..self.describe_step(base, last_sequence)
         };
 

@@ -7,6 +7,7 @@ mod frames;
 mod page_list;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use flotilla_format::{Change, DatabaseId, DatabaseName};
 use serde::{Deserialize, Serialize};
@@ -154,11 +155,13 @@ impl Shard {
         Ok(generation.get_number_for_export().saturating_add(self.compute_generation_offset()))
     }
 
-    /// Clients see generations with this offset. A rollback may drop the record of one, and changes the offset, so that
-    /// no earlier position has a meaning after it.
+    /// Clients see generations with this offset. A rollback or an older copy of the bucket may drop the record of one,
+    /// and changes the offset, so that no earlier position has a meaning after it.
     fn compute_generation_offset(&self) -> u32 {
         const FIBONACCI_HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
-        let hash = self.get_manifest().rollback_time_ms.wrapping_mul(FIBONACCI_HASH_FACTOR);
+        let copy_time_ms = self.context.copy_time.load(Relaxed).saturating_mul(1000);
+        let time_ms = self.get_manifest().rollback_time_ms.wrapping_add(copy_time_ms);
+        let hash = time_ms.wrapping_mul(FIBONACCI_HASH_FACTOR);
         (hash >> (u64::BITS - FIRST_GENERATION_BITS)) as u32
     }
 

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use http::header::{
-    CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG, IF_NONE_MATCH, RANGE,
+    CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, DATE, ETAG, IF_NONE_MATCH, LAST_MODIFIED, RANGE,
     TRANSFER_ENCODING,
 };
 use http::request::Builder;
@@ -154,16 +154,21 @@ impl StoreBackend for S3Backend {
             request = request.header(RANGE, format!("bytes={start}-{}", end.saturating_sub(1)));
         }
         let response = self.send_request(request, Bytes::new()).await?;
-        self.server_time_seconds.store(parse_date(&response).unwrap_or(0), Ordering::Relaxed);
+        self.server_time_seconds.store(parse_date(&response, DATE).unwrap_or(0), Ordering::Relaxed);
         if is_missing_key(&response) {
             return Err(StoreError::NotFound);
         }
         if response.status() == StatusCode::RANGE_NOT_SATISFIABLE {
-            return Ok(StoredObject { bytes: Bytes::new(), version: ObjectVersion::default() });
+            return Ok(StoredObject::default());
         }
         check_status(&response)?;
         check_extent(&response, range)?;
-        Ok(StoredObject { version: get_version(&response), bytes: response.into_body() })
+        let modified_time = parse_date(&response, LAST_MODIFIED);
+        Ok(StoredObject {
+            version: get_version(&response),
+            modified_time,
+            bytes: response.into_body(),
+        })
     }
 
     fn get_server_time(&self) -> Option<Duration> {
@@ -239,9 +244,9 @@ fn get_header(response: &Response<Bytes>, name: impl http::header::AsHeaderName)
     response.headers().get(name)?.to_str().ok()
 }
 
-fn parse_date(response: &Response<Bytes>) -> Option<u64> {
+fn parse_date(response: &Response<Bytes>, name: HeaderName) -> Option<u64> {
     let time =
-        jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(get_header(response, DATE)?);
+        jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(get_header(response, name)?);
     time.ok()?.as_second().try_into().ok()
 }
 

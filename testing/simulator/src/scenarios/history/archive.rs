@@ -82,6 +82,18 @@ pub(super) async fn wait_until_archived(cluster: &Rc<Cluster>) -> Result<(), Str
     Ok(())
 }
 
+/// Starts to recover the latest state to `bucket`, which must take longer than `duration`.
+pub(super) async fn interrupt_recovery(cluster: &Rc<Cluster>, bucket: usize, duration: Duration) {
+    let tool_cluster = cluster.clone();
+    let recover = async move |store: Store| {
+        let [archive, target] =
+            [ARCHIVE_BUCKET, bucket].map(|bucket| connect_bucket(&tool_cluster, &store, bucket));
+        let recovery = Recovery::open(archive, None, true).await.expect("the archive is intact");
+        run_with_timeout(duration, recovery.recover_cluster(&target, |_, _| ())).await.is_none()
+    };
+    assert!(cluster.run_store_tool(recover).await, "the recovery has ended within {duration:?}");
+}
+
 /// Recovers to `bucket`, or to the main bucket, after some interrupted attempts, and reads the result.
 pub(super) async fn recover_cluster(
     cluster: &Rc<Cluster>,

@@ -7,8 +7,8 @@ use flotilla_node::{Operation, Timestamp};
 use futures::future::try_join_all;
 
 use super::archive::{
-    check_recovery, destroy_main_bucket, read_complete_time, recover_cluster, require_no_problems,
-    wait_until_archived,
+    check_recovery, destroy_main_bucket, read_complete_time, recover_cluster,
+    require_complete_time, require_no_problems, wait_until_archived,
 };
 use super::archive_rules::{
     SECOND, configure_cluster, hold_uploads, require_exact_recovery, start_cluster,
@@ -120,6 +120,8 @@ pub enum UnarchivedBurst {
     AfterCheckpoint,
     /// 20 MB, of which snapshots have passed some.
     BeforeCheckpoint,
+    /// Those of up to a minute, with blobs. The owner may be drained instead.
+    Stall,
 }
 
 /// With one or three log buckets, commits go on after the loss of the main bucket. It may follow a large commit, a
@@ -156,8 +158,16 @@ pub async fn run_archive_without_main_bucket(
                 wait_until_archived(cluster).await?;
             }
             let chunks = hold_uploads(cluster, "records/");
-            for _ in 0..if burst == Some(UnarchivedBurst::AfterCheckpoint) { 40 } else { 100 } {
-                write_rows(50_000).await?;
+            if burst == Some(UnarchivedBurst::Stall) {
+                let duration = random::generate_duration(SECOND..MINUTE);
+                update_rows(&timelines, duration, SECOND).await?;
+                if random::generate_bool(0.5) {
+                    owner.shut_down().await
+                }
+            } else {
+                for _ in 0..if burst == Some(UnarchivedBurst::AfterCheckpoint) { 40 } else { 100 } {
+                    write_rows(50_000).await?;
+                }
             }
             owner.kill();
             chunks.discard_messages();
@@ -196,6 +206,34 @@ pub async fn run_archive_without_main_bucket(
         timeline.check_recovered_file(file, start_time, Timestamp(u64::MAX))?;
     }
     Ok(())
+}
+
+/// All nodes restart, and serve while their archivers cannot reach the archive yet.
+pub async fn run_main_bucket_loss_after_start() -> Result<(), Failure> {
+    let mut config = configure_cluster(2, 1);
+    config.log_bucket_numbers = Some((0..random::choose_item(&[1, 3])).collect());
+    let cluster = &start_cluster(config).await?;
+    let timelines = create_timelines(cluster, 1).await?;
+    wait_until_archived(cluster).await?;
+    cluster.machines.iter().for_each(|machine| machine.kill());
+    let outage = cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
+        request.bucket == Some(ARCHIVE_BUCKET)
+    });
+    cluster.start_machines(2).await?;
+    let write_row = async || timelines[0].write_rows("REPLACE INTO items VALUES (0, 0)").await;
+    write_row().await?;
+    let loss =
+        cluster.intercept_store(Phase::Request, Effect::Hold, |request| request.bucket.is_none());
+    drop(outage);
+    for _ in 0..30 {
+        write_row().await?;
+        sleep(SECOND).await;
+    }
+    let start_time = Timestamp(get_timestamp().0 - MAX_LOSS_MS);
+    cluster.machines.iter().for_each(|machine| machine.kill());
+    loss.discard_messages();
+    require_complete_time(cluster, Some(start_time)).await?;
+    check_latest_recovery(cluster, &timelines[0]).await.map_err(Failure::from_loss)
 }
 
 /// A database is deleted, and another one gets its name and may be deleted too.

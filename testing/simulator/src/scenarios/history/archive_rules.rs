@@ -98,8 +98,12 @@ pub async fn run_gap_after_idle_time() -> Result<(), Failure> {
 }
 
 /// Snapshots pass the records before and after a move or a takeover, before the new owner has written a chunk.
-pub async fn run_archive_through_new_owners() -> Result<(), Failure> {
+pub async fn run_archive_through_new_owners(has_history: bool) -> Result<(), Failure> {
     let mut config = configure_cluster(2, 1);
+    if !has_history {
+        (config.node.history_retention, config.node.expiry_grace_period) =
+            (Duration::ZERO, 60 * MINUTE);
+    }
     config.node.snapshot_period = SECOND;
     let cluster = &start_cluster(config).await?;
     let timelines = create_timelines(cluster, 1).await?;
@@ -109,6 +113,12 @@ pub async fn run_archive_through_new_owners() -> Result<(), Failure> {
         let owner = cluster.find_owner(0)?.machine;
         let replace_owner = async {
             sleep(random::generate_duration(SECOND / 10..SECOND)).await;
+            if !has_history {
+                let chunks = hold_uploads(cluster, "records/");
+                sleep(2 * SECOND).await;
+                owner.kill();
+                return chunks.discard_messages();
+            }
             if random::generate_bool(0.5) { owner.kill() } else { owner.shut_down().await }
         };
         let write_rows = async {
@@ -156,7 +166,8 @@ pub(super) async fn require_exact_recovery(
         .await
         .map_err(|error| error.to_string())?;
     let file = databases.get(&timeline.client.name).map(|(_, file)| file);
-    (timeline.check_recovered_file(file, time, time).and(require_no_problems(&report)))
+    require_no_problems(&report)
+        .and(timeline.check_recovered_file(file, time, time))
         .map_err(Failure::from_loss)
 }
 

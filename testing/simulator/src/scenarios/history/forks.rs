@@ -6,7 +6,9 @@ use bytes::Bytes;
 use flotilla_format::{DatabaseName, ShardId};
 use flotilla_node::{HistoryOperation, NodeError, Operation, Reply};
 
-use super::archive::{Databases, recover_cluster, require_no_problems, wait_until_archived};
+use super::archive::{
+    Databases, interrupt_recovery, recover_cluster, require_no_problems, wait_until_archived,
+};
 use super::archive_rules::{SECOND, configure_cluster, start_cluster};
 use super::client::{DatabaseClient, PAGE_SIZE};
 use crate::cluster::Cluster;
@@ -146,4 +148,25 @@ pub async fn run_base_with_unarchived_copy_mark() -> Result<(), Failure> {
     drop(packs);
     sleep(5 * SECOND).await;
     require_file(&recover_latest_state(cluster).await?, &source, &file)
+}
+
+/// A first attempt recovers the shard of a later fork. The source is then deleted, while the nodes still run.
+pub async fn run_continued_recovery() -> Result<(), Failure> {
+    let cluster = &start_cluster(configure_cluster(1, SHARD_COUNT)).await?;
+    let [source, fork] =
+        [("source", 0), ("fork", 1)].map(|(prefix, shard)| create_client(cluster, prefix, shard));
+    let file = insert_row(&source).await?;
+    wait_until_archived(cluster).await?;
+    let manifest = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+        request.bucket == Some(ARCHIVE_BUCKET + 1)
+            && request.is_request_for(Method::Put, "shards/0")
+    });
+    interrupt_recovery(cluster, ARCHIVE_BUCKET + 1, 10 * SECOND).await;
+    manifest.discard_messages();
+    copy_database(&source, &fork).await.map_err(describe_error)?;
+    source.execute(Operation::Delete).await.map_err(describe_error)?;
+    wait_until_archived(cluster).await?;
+    let databases = recover_latest_state(cluster).await?;
+    require_file(&databases, &fork, &file)?;
+    require(!databases.contains_key(&source.name), || "the deleted source is back".to_owned())
 }

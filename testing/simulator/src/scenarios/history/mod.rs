@@ -7,6 +7,7 @@ pub mod archive_rules;
 mod client;
 pub mod deleted_pages;
 pub mod forks;
+pub mod lost_records;
 pub mod policy;
 pub mod repeated_restore;
 pub mod step_times;
