@@ -8,7 +8,7 @@
 
 **Rejected.** A returned baton that closes the old stream was not built. It would free the lock only at the connection's next use, and would let a replay end a live transaction, which `consumed_baton_never_runs_again` forbids.
 
-**Fix.** The owner remembers the baton that a stream consumed last. A `ROLLBACK` or a `close` with it still gets `BATON_REUSED`, but rolls the transaction back, at the end of the lost request if that still runs.
+**Fix.** The owner remembers the baton that a stream consumed last. A `ROLLBACK` or a `close` with it rolls the transaction back, at the end of the lost request if that still runs.
 A duplicate cannot end a live transaction that way: after such a request none is open, and after the next one the baton is no longer the last.
 
 **Twin.** A request that still ran when its stream was closed with the prefix `~` or `!` put that stream back, with its lock.

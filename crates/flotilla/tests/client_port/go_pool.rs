@@ -120,7 +120,7 @@ async fn pool_works_after_the_first_response_of_a_transaction_is_lost() {
     let mut pool = GoPool::new(&client);
     pool.execute("BEGIN").await.unwrap();
     pool.clone().continue_stream(INSERT).await.unwrap();
-    check_failure(pool.continue_stream("ROLLBACK").await, "BATON_REUSED");
+    pool.continue_stream("ROLLBACK").await.unwrap();
     assert_eq!(pool.query_value("SELECT count(*) FROM items").await, "0");
 }
 

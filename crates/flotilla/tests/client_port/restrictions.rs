@@ -157,6 +157,19 @@ async fn rate_limit_admits_the_close_of_a_stream() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rate_limit_admits_the_rollback_after_a_lost_commit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let token = create_token(&client, "app", json!({"access": "rw"})).await;
+    let tenant = client.with_token(Some(&token));
+    let baton = continue_stream(&tenant, &Value::Null, "BEGIN").await;
+    continue_stream(&tenant, &baton, "COMMIT").await;
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    for _ in 0..5 {
+        continue_stream(&tenant, &baton, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: the stream loses its temporary table")]
 async fn blocked_write_keeps_the_temporary_tables_of_its_stream() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;

@@ -3,7 +3,9 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use flotilla_engine::{Access, Endpoint, continues_transaction, is_stream_close};
+use flotilla_engine::{
+    Access, Endpoint, continues_transaction, is_stream_close, is_transaction_rollback,
+};
 use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
 
 use super::{Execution, Executor, create_volume_id};
@@ -51,13 +53,12 @@ impl Execution {
     ) -> Result<Option<RateCharge>, Failure> {
         self.check_blocks(database, Access::ReadOnly)?;
         let Some(charge) = self.create_rate_charge(database) else { return Ok(None) };
-        if is_stream_close(endpoint, &self.request.body) {
+        let body = &self.request.body;
+        if is_stream_close(endpoint, body) || is_transaction_rollback(endpoint, body) {
             return Ok(None);
         }
         let volume_id = create_volume_id(&self.shard, database.id);
-        if continues_transaction(&self.request.body)
-            && self.executor.engine.has_open_transaction(volume_id)
-        {
+        if continues_transaction(body) && self.executor.engine.has_open_transaction(volume_id) {
             return Ok(Some(charge));
         }
         self.apply_rate_charge(&charge).map(|()| None)

@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use crate::ErrorCode;
-use crate::admission::{Admission, NodeResources};
+use crate::admission::NodeResources;
 use crate::baton::{
     ABORT_PREFIX, Baton, ROLLBACK_PREFIX, decode_transaction_baton, generate_stream_id,
 };
@@ -92,7 +92,7 @@ impl Engine {
         let arrival_time = self.runtime.get_monotonic_time();
         let (plan, mut reservation) =
             self.decode(&database, options.endpoint, body, arrival_time).await?;
-        let baton = match &plan.pipeline.baton {
+        let mut baton = match &plan.pipeline.baton {
             Some(text) => Some(accept_baton(text, &database, volume_id, access)?),
             None => replace_lost_baton(options.session, &database),
         };
@@ -103,10 +103,17 @@ impl Engine {
             let wait = Box::pin(abandonment.run_until_cancelled(cursor.wait_for_stream()));
             wait.await.ok_or_else(SqlError::for_abandonment)?;
         }
-        let stream = match &baton {
+        let stream = match &mut baton {
             Some(baton) => {
                 let mut streams = database.streams.lock();
                 let orphaned_stream = streams.remove_orphaned_state(baton, access, &plan);
+                // An error would replace that of the lost request, which may have been a COMMIT.
+                if baton.has_transaction
+                    && streams.is_baton_used(baton, access)
+                    && plan.is_rollback()
+                {
+                    baton.stream_id = generate_stream_id(&self.runtime);
+                }
                 let stream = streams.take(baton, access, &database, arrival_time);
                 drop((streams, orphaned_stream));
                 stream
@@ -116,9 +123,17 @@ impl Engine {
         let has_lost_stream = !stream
             .as_ref()
             .is_ok_and(|stream| !matches!(stream.transaction, Transaction::Aborted(_)));
-        let first_outcome_sender = None.into();
-        let job =
-            Job { volume, plan, options, access, baton, has_lost_stream, first_outcome_sender };
+        let (first_outcome_sender, admission) = Default::default();
+        let job = Job {
+            volume,
+            plan,
+            options,
+            access,
+            baton,
+            has_lost_stream,
+            first_outcome_sender,
+            admission,
+        };
         let mut stream = match stream {
             Ok(stream) => stream,
             Err(error) => return job.reject(self, &database, &error),
@@ -133,15 +148,15 @@ impl Engine {
             self.admit_request(&database, &job, &mut stream, &mut reservation, deadline);
         // A transaction that began for a caller that has left would block writers until its timeout.
         let admission = abandonment.run_until_cancelled(admission).await;
-        let admission = match admission.unwrap_or_else(|| Err(SqlError::for_abandonment())) {
+        *job.admission.lock() = match admission.unwrap_or_else(|| Err(SqlError::for_abandonment()))
+        {
             Ok(admission) => admission,
             Err(error) => return job.refuse(self, &database, Some(stream), error),
         };
         if job.options.allows_streaming {
             let (sender, first_outcome) = oneshot::channel();
             *job.first_outcome_sender.lock() = Some(sender);
-            // `admission` ends with this call, so that a slow reader delays no other request of its database.
-            let request = AdmittedJob::new(database, job, Admission::default(), reservation);
+            let request = AdmittedJob::new(database, job, reservation);
             let run = Box::pin(self.run_job(request, stream, committer, &abandonment, deadline));
             // A job that has streamed may end before this task runs.
             let mut first_outcome = first_outcome.fuse();
@@ -151,7 +166,7 @@ impl Engine {
                 result = run => first_outcome.now_or_never().and_then(Result::ok).map_or(result, Ok),
             };
         }
-        let request = AdmittedJob::new(database, job, admission, reservation);
+        let request = AdmittedJob::new(database, job, reservation);
         self.run_job(request, stream, committer, &abandonment, deadline).await
     }
 

@@ -12,7 +12,6 @@ use flotilla_sqlite::Reservation;
 use futures::future::pending;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::admission::Admission;
 use crate::database::Database;
 use crate::execution::{self, DiscardedRun, RunOptions};
 use crate::job::Job;
@@ -39,19 +38,13 @@ impl ThreadPermits {
 pub(crate) struct AdmittedJob {
     pub database: Arc<Database>,
     pub job: Job,
-    pub admission: Admission,
     pub suspensions: Suspensions,
     _reservation: Reservation,
 }
 
 impl AdmittedJob {
-    pub fn new(
-        database: Arc<Database>,
-        job: Job,
-        admission: Admission,
-        _reservation: Reservation,
-    ) -> Self {
-        Self { database, job, admission, suspensions: Suspensions::default(), _reservation }
+    pub fn new(database: Arc<Database>, job: Job, _reservation: Reservation) -> Self {
+        Self { database, job, suspensions: Suspensions::default(), _reservation }
     }
 }
 

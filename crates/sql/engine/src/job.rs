@@ -8,6 +8,7 @@ use flotilla_sqlite::Connection;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::admission::Admission;
 use crate::baton::{AbortMark, Baton, PLACEHOLDER_BATON, generate_stream_id};
 use crate::database::Database;
 use crate::plan::Plan;
@@ -30,6 +31,7 @@ pub(crate) struct Job {
     pub has_lost_stream: bool,
     /// Takes the outcome of a cursor that streams, whose job continues after it.
     pub first_outcome_sender: Mutex<Option<oneshot::Sender<SqlOutcome>>>,
+    pub admission: Mutex<Admission>,
 }
 
 impl Job {

@@ -44,7 +44,7 @@ pub use flotilla_sqlite::{
     MemoryAccount, MemoryLimits, Page, PageChanges, ScratchDisk, ScratchFile, ScratchSpace,
     Snapshot, SpilledPages, VolumeError,
 };
-pub use plan::is_stream_close;
+pub use plan::{is_stream_close, is_transaction_rollback};
 pub use refusal::{
     BatonSummary, BodySummary, build_aborting_response, continues_transaction,
     find_transaction_baton, may_commit_changes, starts_with_commit, write_errors,

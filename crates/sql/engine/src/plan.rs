@@ -10,7 +10,7 @@ use flotilla_sqlite::lexer::Lexer;
 use crate::execution::AUTOCOMMIT_PROBE;
 use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
-use crate::{Endpoint, ErrorCode, PLACEHOLDER_BATON, SqlError, sql};
+use crate::{Endpoint, ErrorCode, PLACEHOLDER_BATON, SqlError, continues_transaction, sql};
 
 /// A longer body is an ordinary request, whatever it contains.
 const MAX_STREAM_CLOSE_BYTES: usize = 4 << 10;
@@ -97,14 +97,14 @@ impl Plan {
             if is_transactional_batch(steps))
     }
 
-    /// Returns whether no transaction is open after a run of the request, whatever its statements return.
+    /// Returns whether the request's client has no further use for its transaction.
     pub fn gives_up_transaction(&self) -> bool {
         matches!(self.pipeline.requests.last(), Some(StreamRequest::Close)) || self.is_rollback()
     }
 
-    /// Returns whether the request runs one ROLLBACK, and no other SQL than `AUTOCOMMIT_PROBE`.
+    /// Returns whether the request runs or describes one ROLLBACK, and no other SQL than `AUTOCOMMIT_PROBE`.
     pub fn is_rollback(&self) -> bool {
-        use StreamRequest::{Batch, Close, CloseSql, Execute, GetAutocommit, Sequence};
+        use StreamRequest::{Batch, Close, CloseSql, Describe, Execute, GetAutocommit, Sequence};
         let is_rollback = |source: &SqlSource| {
             matches!(source, SqlSource::Text(text) if text.len() <= MAX_TRANSACTION_CONTROL_BYTES
                 && StatementKind::classify(text) == StatementKind::Rollback
@@ -114,7 +114,9 @@ impl Plan {
         let mut requests = (self.pipeline.requests.iter())
             .filter(|request| !matches!(request, Close | CloseSql { .. } | GetAutocommit));
         match (requests.next(), requests.next()) {
-            (Some(Execute(Statement { sql, .. }) | Sequence(sql)), None) => is_rollback(sql),
+            (Some(Execute(Statement { sql, .. }) | Sequence(sql) | Describe(sql)), None) => {
+                is_rollback(sql)
+            }
             (Some(Batch(steps)), None) => match &steps[..] {
                 [step] => is_rollback(&step.statement.sql),
                 [step, probe] => is_rollback(&step.statement.sql) && is_probe(probe),
@@ -149,6 +151,13 @@ impl Plan {
 pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
     body.len() <= MAX_STREAM_CLOSE_BYTES
         && decode_pipeline(endpoint, body).is_ok_and(|pipeline| is_closing_pipeline(&pipeline))
+}
+
+/// Returns whether `body` only rolls back the transaction of its baton. Its refusal would replace the error of a COMMIT.
+pub fn is_transaction_rollback(endpoint: Endpoint, body: &[u8]) -> bool {
+    body.len() <= MAX_STREAM_CLOSE_BYTES
+        && continues_transaction(body)
+        && Plan::decode(endpoint, body).is_ok_and(|plan| plan.is_rollback())
 }
 
 /// Returns the index of the last of `steps` that may end a transaction, which a SAVEPOINT has begun if `is_savepoint`.

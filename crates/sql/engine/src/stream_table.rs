@@ -92,6 +92,12 @@ impl StreamTable {
             .then(|| entry.take_state())?
     }
 
+    /// Returns whether `take` would refuse `baton`.
+    pub fn is_baton_used(&self, baton: &Baton, access: Access) -> bool {
+        let entry = self.entries.get(&baton.stream_id);
+        entry.is_some_and(|entry| entry.expected_baton != Some((baton.nonce, access)))
+    }
+
     /// Consumes `baton` and returns its stream. A stream that has expired or was on another node is
     /// reopened, with its transaction aborted.
     pub fn take(
@@ -101,11 +107,11 @@ impl StreamTable {
         database: &Database,
         now: Duration,
     ) -> Result<Stream, Error> {
-        let entry = self.entries.get_mut(&baton.stream_id);
-        if entry.as_ref().is_some_and(|entry| entry.expected_baton != Some((baton.nonce, access))) {
+        if self.is_baton_used(baton, access) {
             let message = "the baton was already used, so the request did not run";
             return Err(Error::new("BATON_REUSED", message));
         }
+        let entry = self.entries.get_mut(&baton.stream_id);
         let stream = match entry.and_then(|entry| entry.stream.take()) {
             Some(stream) => *stream,
             None if baton.has_transaction => {

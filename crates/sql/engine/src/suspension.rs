@@ -62,11 +62,11 @@ impl Engine {
         abandonment: &CancellationToken,
         deadline: Duration,
     ) -> Result<bool, SqlError> {
-        let AdmittedJob { database, job, admission, suspensions, .. } = request;
+        let AdmittedJob { database, job, suspensions, .. } = request;
         let (volume, token) = (&*job.volume, CancellationToken::new());
         let supervision = self.interrupt_abandoned_job(stream, volume, abandonment, &token);
         let had_write_lock = stream.write_lock.take().is_some();
-        let had_thread_permit = admission.thread_permit.take().is_some();
+        let had_thread_permit = job.admission.lock().thread_permit.take().is_some();
         let Database { fetch_queue, reader_queue, writer_queue, runtime, .. } = &**database;
         let fetch_permit = async {
             let resource = "the object store";
@@ -100,8 +100,8 @@ impl Engine {
                     Some(database.create_write_lock(permit, volume, deadline).await?);
             } else if had_thread_permit {
                 let permit = reader_queue.reacquire_permit();
-                admission.thread_permit =
-                    Some(database.wait_until(deadline, "a thread", permit).await??);
+                let permit = database.wait_until(deadline, "a thread", permit).await??;
+                job.admission.lock().thread_permit = Some(permit);
             }
             suspensions.reacquisition_time += runtime.get_elapsed_time(fetch_end_time);
             Ok(false)

@@ -231,6 +231,9 @@ impl Streamer<'_> {
         if outcome.stream_effect == StreamEffect::None {
             outcome.stream_effect = StreamEffect::Opened;
         }
+        // A slow reader must delay no other request of its database.
+        let admission = std::mem::take(&mut *job.admission.lock());
+        drop(admission);
         let sender = job.first_outcome_sender.lock().take();
         if sender.is_none_or(|sender| sender.send(outcome).is_err()) {
             cursor.close();

@@ -1,11 +1,15 @@
 //! Cursors whose rows leave while their statement runs.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use flotilla_engine::{Confirmation, CursorPosition, Endpoint, SqlError, SqlOutcome, Volume};
+use flotilla_engine::{
+    Confirmation, CursorPosition, Endpoint, EngineConfig, SqlError, SqlOutcome, Volume,
+};
 use serde_json::{Value, json};
 
 use crate::support::*;
+use crate::suspension::{COLD_QUERY, create_cold_client};
 
 /// Returns a query for the numbers from 1, in rows of about 10 KB. A negative `row_count` means no end.
 fn build_query(row_count: i64) -> String {
@@ -256,6 +260,20 @@ fn paused_cursor_yields_its_slot_only_to_a_result_that_exceeds_a_response() {
     assert!(open_reader(4000).position.is_some());
     let results = readers.iter_mut().map(Reader::fetch_all);
     assert_eq!(results.filter(Result::is_err).count(), 1);
+}
+
+#[test]
+fn cursors_that_wait_for_a_page_delay_no_cached_read() {
+    let (mut client, cache) = create_cold_client(EngineConfig::default());
+    client.options.allows_streaming = true;
+    let body = json!({"batch": {"steps": [{"stmt": {"sql": COLD_QUERY}}]}}).to_string();
+    let cursor_count = 2 * EngineConfig::default().max_readers_per_database;
+    let cursors: Vec<_> =
+        (0..cursor_count).map(|_| client.start_body(Endpoint::Cursor, body.clone())).collect();
+    wait_until(|| cache.deferred_count.load(Relaxed) == cursor_count);
+    assert_eq!(client.open_stream().execute(COUNT), "0");
+    cache.is_store_paused.send_replace(false);
+    wait_for(futures::future::try_join_all(cursors)).unwrap();
 }
 
 /// Streams, and then computes without a further row. The clock stands still, so no timeout ends it.

@@ -181,6 +181,26 @@ fn rollback_after_a_lost_response_ends_its_transaction() {
 }
 
 #[test]
+fn rollback_with_a_used_baton_succeeds_and_its_stream_continues() {
+    for (lost_sql, expected_count) in [(INSERT, "0"), ("COMMIT", "1")] {
+        for is_described in [false, true] {
+            let mut client = Client::with_table();
+            client.execute_all(&["BEGIN", INSERT]);
+            client.clone().execute(lost_sql);
+            if is_described {
+                let results = client.send(json!([{"type": "describe", "sql": "ROLLBACK"}])).results;
+                assert_eq!(results[0]["type"], "ok");
+                assert_starts_with(client.execute_error(INSERT), "STREAM_EXPIRED");
+            }
+            client.execute("ROLLBACK");
+            assert!(!client.engine.has_open_transaction(client.volume.get_id()));
+            client.execute("BEGIN IMMEDIATE");
+            assert_eq!(client.execute(COUNT), expected_count);
+        }
+    }
+}
+
+#[test]
 fn transaction_that_is_given_up_during_its_request_ends_with_that_request() {
     let close = json!([{"type": "close"}]);
     for (prefix, requests) in
@@ -192,8 +212,9 @@ fn transaction_that_is_given_up_during_its_request_ends_with_that_request() {
         let job_guard = platform.job_lock.write();
         let lost_request = client.start(build_requests(&[INSERT]));
         client.baton = json!(format!("{prefix}{}", client.baton.as_str().unwrap()));
-        client.send(requests);
+        let request = client.start(requests);
         drop(job_guard);
+        wait_for(request).unwrap();
         lost_client.baton = wait_for(lost_request).unwrap().baton;
         assert!(!client.engine.has_open_transaction(client.volume.get_id()));
         lost_client.execute_error("COMMIT");

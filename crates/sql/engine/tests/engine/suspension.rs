@@ -16,10 +16,10 @@ use crate::support::*;
 /// It is the root of `cold`.
 const COLD_PAGE_NUMBER: u32 = 3;
 const COLD_UPDATE: &str = "UPDATE cold SET value = value + 1 RETURNING value";
-const COLD_QUERY: &str = "SELECT value FROM cold";
+pub const COLD_QUERY: &str = "SELECT value FROM cold";
 
 /// Returns a client with the tables `items` and `cold`. The page of `cold` is missing, and the store is paused.
-fn create_cold_client(config: EngineConfig) -> (Client, Arc<ColdCache>) {
+pub fn create_cold_client(config: EngineConfig) -> (Client, Arc<ColdCache>) {
     let (mut client, cache) = (create_client(config), Arc::<ColdCache>::default());
     client.execute("CREATE TABLE cold AS SELECT 0 AS value");
     cache.missing_pages.lock().insert(COLD_PAGE_NUMBER);
