@@ -1,7 +1,7 @@
 """Runs all loads of hostile_loads.py on one of three nodes, with a store stall and a takeover.
 
 It exits with 1 if a light tenant's commit fails, if a node ends or passes --memory, or if a load has
-ended. It needs 20,000 descriptors for each process, and --memory plus about 8 GB.
+ended. It needs 20,000 descriptors for each process, and three times --memory plus about 4 GB.
 """
 
 import argparse
@@ -109,6 +109,16 @@ def read_peak_bytes(node: Node) -> int | None:
     return int(match[1]) * 1024 if match else None
 
 
+def enforce_memory_limit(nodes: list[Node], max_bytes: int, deadline: float) -> None:
+    """Kills a node above `max_bytes`, as a cgroup would."""
+    while time.monotonic() < deadline:
+        for node in nodes:
+            if (read_peak_bytes(node) or 0) > max_bytes:
+                print(f"killing {node.url}, whose resident size exceeds {max_bytes} bytes")
+                os.kill(node.process_id, signal.SIGKILL)
+        time.sleep(0.1)
+
+
 def report_commits(commits: list[Commit], faults: list[tuple[float, float]]) -> bool:
     """Returns whether all commits have succeeded."""
     latencies = sorted(
@@ -142,7 +152,8 @@ def run_tenants(nodes: list[Node], duration_s: float, max_bytes: int) -> bool:
         process.start()
         runs.append((load.__name__, process, receiver))
     deadline = time.monotonic() + duration_s
-    with ThreadPoolExecutor(LIGHT_TENANT_COUNT) as executor:
+    with ThreadPoolExecutor(LIGHT_TENANT_COUNT + 1) as executor:
+        executor.submit(enforce_memory_limit, nodes, max_bytes, deadline)
         results = executor.map(lambda tenant: send_commits(tenant, deadline), light_tenants)
         faults = inject_faults(nodes, duration_s)
         has_passed = report_commits([commit for result in results for commit in result], faults)

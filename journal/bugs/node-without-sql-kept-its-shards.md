@@ -15,6 +15,6 @@ the engine's locks and 4 KiB of SQL memory. After 16 successes of the peer, the 
 | Count only statements that succeed | Built first. A starved node gave its shards away, all jobs in its long queue then failed, and it was fenced: `starved-processor` failed in two seeds |
 | A real `SELECT 1` | It needs a database, and would show in the metrics of connections and in `top` |
 
-**Tests.** In `node_that_can_run_no_sql_loses_its_shards`, the writes took their whole timeout of 20 s before. `node_whose_jobs_wait_for_seconds_stays_healthy` is its opposite.
+**Tests.** In `node_that_can_run_no_sql_loses_its_shards`, the writes took their whole timeout of 20 s before. `node_whose_jobs_wait_for_seconds_stays_healthy` is its opposite. `node_whose_jobs_block_fails_its_health_check_and_loses_its_shards` has real processes.
 
 **Cost.** One load of a shared flag for each statement, and one empty job a second on an idle node.

@@ -18,6 +18,7 @@ mod overload;
 mod ownership;
 mod protocol;
 mod pull;
+mod quarantine;
 mod recent_failures;
 mod routing;
 mod sql_health;
@@ -40,6 +41,7 @@ pub use log_buckets::{
 };
 pub use node::{Node, NodeServices};
 pub use pull::*;
+pub use quarantine::report_abort;
 pub use recent_failures::DatabaseFailures;
 pub use routing::MAX_CURSOR_PAUSE;
 pub use status::{ClusterStatus, MemberHealth, MemberStatus};

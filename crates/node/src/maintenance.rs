@@ -133,6 +133,7 @@ impl Node {
             metrics::gauge!("flotilla_cache_memory_bytes").set(usage.memory_bytes as f64);
             metrics::gauge!("flotilla_cache_disk_bytes").set(usage.disk_bytes as f64);
             self.cluster.export_gauges();
+            self.quarantines.refresh_entries().await;
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::backup::{ActiveArchive, Backup};
 use crate::execution::Executor;
 use crate::generation::renew_generation;
 use crate::ownership::{Balancer, Ownership};
+use crate::quarantine::Quarantines;
 use crate::routing::{CursorRelays, Router, ShardClaims, is_cursor_operation};
 use crate::sql_health::EngineHealth;
 use crate::warnings::WarningMonitor;
@@ -50,6 +51,7 @@ pub struct Node {
     pub(crate) backup: Arc<Backup>,
     pub(crate) archive: Mutex<Option<ActiveArchive>>,
     pub(crate) engine: Arc<Engine>,
+    pub(crate) quarantines: Arc<Quarantines>,
     pub(crate) ownership: Ownership,
     pub(crate) balancer: Arc<Balancer>,
     pub(crate) executor: Arc<Executor>,
@@ -116,7 +118,8 @@ impl Node {
             Pool::Foreground,
             shards.clone().store_usage_periodically(context.clone(), config.usage_period),
         );
-        let executor = Executor::new(context.clone(), engine.clone(), &config);
+        let quarantines = Arc::new(Quarantines::new(&store));
+        let executor = Executor::new(context.clone(), engine.clone(), quarantines.clone(), &config);
         let router =
             Router::start(cluster.clone(), shards.clone(), executor.clone(), shard_count, &config);
         let balancer = Balancer::start(
@@ -135,6 +138,7 @@ impl Node {
             backup: services.backup,
             archive: Mutex::default(),
             engine,
+            quarantines,
             balancer,
             executor,
             router,

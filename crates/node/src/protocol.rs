@@ -13,7 +13,7 @@ use flotilla_shard::Grant;
 use serde::{Deserialize, Serialize};
 
 use crate::ownership::{Preparation, Warming};
-use crate::{Credential, ListQuery, Node, NodeError, Operation, Reply};
+use crate::{Credential, ListQuery, Node, NodeError, Operation, PullReply, PullSummary, Reply};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
@@ -38,6 +38,8 @@ pub(crate) enum PeerRequest {
     MeasureActivity,
     /// The reply is that of `Node::warm_cache`.
     WarmCache(Warming),
+    /// The sender has stored a report, and is about to abort.
+    ReadAbortReports,
 }
 
 /// Identifies one attempt at a forwarded request.
@@ -65,6 +67,8 @@ pub(crate) struct ForwardedRequest {
 pub(crate) enum ForwardReply {
     /// The result is `Reply::from_body` with the message's body, which saves two copies.
     Body(Option<CursorPosition>),
+    /// The result is `PullReply::Entries` with the message's body. A copy in the header would be in no account.
+    Entries(PullSummary),
     Finished(Result<Reply, NodeError>),
     /// The node does not serve the shard in the request's epoch. After an error, the shard cannot be
     /// loaded, so the outcome of earlier attempts is still unknown.
@@ -100,6 +104,9 @@ async fn dispatch_request(
                 ForwardReply::Finished(Ok(Reply::PartialBody(body, position))) => {
                     encode_reply(&ForwardReply::Body(Some(position)), body)
                 }
+                ForwardReply::Finished(Ok(Reply::Pull(PullReply::Entries(summary, entries)))) => {
+                    encode_reply(&ForwardReply::Entries(summary), entries)
+                }
                 reply => encode_reply(&reply, Bytes::new()),
             }
         }
@@ -120,6 +127,10 @@ async fn dispatch_request(
         PeerRequest::WarmCache(warming) => {
             let reply = node.runtime.run_on(Pool::Background, node.clone().warm_cache(warming));
             encode_reply(&reply.await, Bytes::new())
+        }
+        PeerRequest::ReadAbortReports => {
+            node.quarantines.invalidate();
+            encode_reply(&node.quarantines.wait_until_current().await, Bytes::new())
         }
         PeerRequest::MeasureActivity => {
             encode_reply(&node.measure_own_activity().await, Bytes::new())

@@ -30,9 +30,13 @@ impl Default for RegionBuffers {
 
 impl RegionBuffers {
     pub fn try_reserve(&self, region_count: usize) -> Option<impl Send + use<>> {
+        self.try_reserve_bytes(region_count * REGION_BYTES as usize)
+    }
+
+    pub(crate) fn try_reserve_bytes(&self, size_bytes: usize) -> Option<impl Send + use<>> {
         let max_bytes = get_memory_plan().scale_limit(MAX_REGION_BUFFER_BYTES);
         let limit = (get_memory_pressure() == MemoryPressure::Normal).then_some(max_bytes);
-        self.0.try_reserve(&(), region_count * REGION_BYTES as usize, |_| limit)
+        self.0.try_reserve(&(), size_bytes, |_| limit)
     }
 }
 

@@ -69,6 +69,8 @@ impl ServerState {
         let unix_time = self.runtime.get_unix_time();
         let credential = self.config.authenticator.authenticate(token, database, unix_time)?;
         set_authenticated(true);
+        self.node.enter_database(database)?;
+        flotilla_runtime::inject_fault(format_args!("entry-{database}"));
         Ok(credential)
     }
 

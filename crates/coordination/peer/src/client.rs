@@ -128,7 +128,11 @@ impl Client {
             connection,
             error: create_stopped_error(),
         };
-        self.runtime.spawn(kind.get_pool(), task.run(queued_frames));
+        self.runtime.spawn(kind.get_pool(), async move {
+            // It outlives the request that has opened it.
+            flotilla_runtime::set_work_subject(None);
+            task.run(queued_frames).await
+        });
         call
     }
 }

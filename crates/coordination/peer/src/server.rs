@@ -161,7 +161,11 @@ impl Server {
         self.deferred_replies.lock().insert(ticket.clone(), (reply, removal_sender));
         let frame = Frame::with_body(FrameKind::DeferredReply, call_id, ticket.clone());
         if send_queue.send(frame).await.is_ok() {
-            drop(timeout(DEFERRED_REPLY_TIMEOUT, removal).await);
+            tokio::select! {
+                _ = timeout(DEFERRED_REPLY_TIMEOUT, removal) => {}
+                // The client's calls end with their connection.
+                () = send_queue.closed() => {}
+            }
         }
         self.take_deferred_reply(&ticket);
     }

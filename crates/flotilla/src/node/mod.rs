@@ -1,5 +1,6 @@
 //! The `node` command: checks the settings, opens the cluster, and starts the supervisor.
 
+mod abort_report;
 mod archive;
 mod arguments;
 mod cache_device;
@@ -148,6 +149,7 @@ async fn serve_node(
     let Some(backup) = drain_request.run_until_cancelled(opening).await.transpose()? else {
         return Ok(());
     };
+    abort_report::start_abort_reporter(runtime, &store).context("cannot start a thread")?;
     let mut authenticator =
         Authenticator::new(secrets.admin_tokens, &secrets.token_secrets, &cluster, external_keys);
     authenticator.read_only_admin_token = secrets.read_only_admin_token;

@@ -53,6 +53,7 @@ impl Supervisor {
             let start = self.refuse_requests_during(start, fenced_node.take(), &client_listener);
             let Some(start) = drain_request.run_until_cancelled(start).await else { return Ok(()) };
             let (node, peer_listener) = start?;
+            super::abort_report::set_reporting_node(&node);
             let incarnation = node.get_status().incarnation;
             tracing::info!(%incarnation, "started an incarnation");
             let peer_runtime = runtime.create_child();

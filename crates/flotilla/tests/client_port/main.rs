@@ -1,5 +1,6 @@
 //! Tests of the client port and of the `node` and `dev` commands, with real processes.
 
+mod aborts;
 mod admin;
 mod authorization;
 mod dev;

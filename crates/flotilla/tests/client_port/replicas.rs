@@ -579,3 +579,29 @@ async fn unsupported_and_invalid_pulls_name_their_cause() {
         assert!(get_pull_error(&mut replica, &client).await.contains("pages of 512"));
     }
 }
+
+/// The owner reads pages faster than the entry node fetches its replies.
+#[tokio::test(flavor = "multi_thread")]
+async fn forwarded_pulls_stay_counted_until_they_have_left_the_owner() {
+    const PULL_COUNT: usize = 900;
+    let (cluster, client) =
+        start_cluster(configure_cluster(2).with_node_flag("--memory", "2GB")).await;
+    insert_pages(&client, 250).await;
+    pull_and_compare(&mut create_replicas()[0], &client).await;
+    cluster.wait_until_settled().await.unwrap();
+    let owner = cluster.find_owner("app", 0).await.unwrap();
+    let (client, initial_bytes) =
+        (cluster.get_client(1 - owner.index), owner.read_peak_resident_bytes().unwrap());
+    // All pulls then read their pages at once.
+    let stall = cluster.get_store().add_fault(Fault::new(FaultEffect::Hold)).await.unwrap();
+    let pulls =
+        (0..PULL_COUNT).map(async |_| send_pull(&client, PullRequest::default()).await.status);
+    let end_stall = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.get_store().remove_fault(stall).await.unwrap();
+    };
+    let (statuses, ()) = tokio::join!(join_all(pulls), end_stall);
+    assert!(statuses.contains(&200));
+    let added_bytes = owner.read_peak_resident_bytes().unwrap() - initial_bytes;
+    assert!(added_bytes < 400 << 20, "the owner has grown by {added_bytes} bytes");
+}

@@ -50,6 +50,7 @@ use self::usage::UsageMeter;
 pub(crate) use self::volume::create_volume_id;
 use crate::errors::Failure;
 use crate::protocol::Attempt;
+use crate::quarantine::Quarantines;
 use crate::recent_failures::RecentFailures;
 use crate::{
     Credential, ErrorCode, NodeConfig, NodeError, Operation, RegionBuffers, Reply, Request,
@@ -60,6 +61,7 @@ pub(crate) struct Executor {
     pub runtime: Runtime,
     context: Arc<ShardContext>,
     engine: Arc<Engine>,
+    quarantines: Arc<Quarantines>,
     peer_address: String,
     request_timeout: Duration,
     attempts: Attempts,
@@ -138,11 +140,17 @@ impl Drop for RunningExecution<'_> {
 }
 
 impl Executor {
-    pub fn new(context: Arc<ShardContext>, engine: Arc<Engine>, config: &NodeConfig) -> Arc<Self> {
+    pub fn new(
+        context: Arc<ShardContext>,
+        engine: Arc<Engine>,
+        quarantines: Arc<Quarantines>,
+        config: &NodeConfig,
+    ) -> Arc<Self> {
         Arc::new(Self {
             runtime: context.runtime.clone(),
             context,
             engine,
+            quarantines,
             peer_address: config.peer_address.clone(),
             request_timeout: config.request_timeout,
             attempts: Attempts::default(),
@@ -169,6 +177,12 @@ impl Executor {
         request: Request,
         origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
+        if let Err(error) = self.quarantines.enter_request(&request) {
+            // An earlier attempt may have committed, and finding its receipt may be what aborts a node.
+            let is_repeated = origin.is_some_and(|origin| origin.attempt.unknown_count > 0);
+            let failure = Failure::from(error);
+            return Err(if is_repeated { failure.into_unknown_outcome() } else { failure });
+        }
         shard.count_request();
         if self.runtime.get_elapsed_time(shard.claim_time) < RESUMPTION_TIME {
             self.engine.expect_burst();

@@ -161,7 +161,12 @@ impl Execution {
         }
         let permit = self.acquire_permit(&executor.pull_permits.small_reads).await?;
         let entries = self.read_entries(&pin, pages.iterate_from(0).collect()).await?;
-        Ok(PullReply::Entries(summary, attach_reservation(entries, permit)))
+        // They stay counted until a peer has fetched them. A peer that has frozen must not keep the few permits.
+        let entries = match executor.pull_buffers.try_reserve_bytes(entries.len()) {
+            Some(reservation) => attach_reservation(entries, reservation),
+            None => attach_reservation(entries, permit),
+        };
+        Ok(PullReply::Entries(summary, entries))
     }
 
     /// libSQL pulls after each write, and reports a refusal as that of the write. So its pull of any page waits for the

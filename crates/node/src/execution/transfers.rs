@@ -60,9 +60,11 @@ pub(crate) struct Transfers(Mutex<BTreeMap<TransferId, Transfer>>);
 
 impl Transfers {
     pub fn remove_abandoned(&self, now: Duration, is_sealed: impl Fn(IncarnationId) -> bool) {
-        self.0.lock().retain(|_, transfer| {
+        let mut transfers = self.0.lock();
+        transfers.retain(|_, transfer| {
             now < transfer.last_use_time + IDLE_TIMEOUT && !transfer.sender.is_some_and(&is_sealed)
         });
+        metrics::gauge!("flotilla_open_transfers").set(transfers.len() as f64);
     }
 }
 

@@ -201,6 +201,9 @@ impl Node {
             due_orphans.map(|(shard, _)| *shard).chain(requested_shard).collect()
         };
         shards.retain(|&shard| self.get_recent_failure(shard).is_none() && self.begin_claim(shard));
+        if !shards.is_empty() {
+            self.quarantines.invalidate();
+        }
         for id in shards {
             self.runtime.spawn(Pool::Background, self.clone().acquire_shard(id, None));
         }
@@ -231,7 +234,12 @@ impl Node {
     }
 
     async fn acquire_shard(self: Arc<Self>, id: ShardId, grant: Option<Grant>) {
-        let replica = self.ownership.replicas.take_replica(id).await;
+        let replica = self.ownership.replicas.take_replica(id);
+        let (replica, ()) = futures::join!(replica, self.quarantines.wait_until_current());
+        if let Err(error) = self.quarantines.enter_shard(id) {
+            self.ownership.failures.lock().insert(id, (self.runtime.get_monotonic_time(), error));
+            return self.end_transition(id);
+        }
         let min_epoch = self.cluster.get_min_epoch(id);
         let mut outcome = claim_shard(&self.context, id, min_epoch, replica, grant).await;
         if let Ok(ClaimOutcome::Owned { owner, .. }) = outcome

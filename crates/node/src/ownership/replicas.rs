@@ -60,6 +60,8 @@ impl Node {
         if id.0 >= self.shard_count || !self.cluster.own.is_accepting() {
             return None;
         }
+        self.quarantines.wait_until_current().await;
+        self.quarantines.enter_shard(id).ok()?;
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
         let mut stored =
             self.runtime.run_with_timeout(PREPARATION_TIMEOUT, shared.lock_owned()).await?;
@@ -115,6 +117,8 @@ impl Node {
     /// Replays the shards that this node expects from `owner`, which is suspected or is being sealed. Their download
     /// is the longest part of a takeover. If the suspicion proves wrong, the replicas are discarded.
     pub(super) async fn prepare_orphans(self: Arc<Self>, owner: IncarnationId) {
+        // Every node gets here, and so learns of a quarantined database even if it claims nothing.
+        self.quarantines.invalidate();
         let Some(member) = self.cluster.get_member(owner) else { return };
         let mut shards = self.cluster.get_view().predict_successors(owner);
         let cancellation = CancellationToken::new();
@@ -153,7 +157,12 @@ impl Node {
             return false;
         };
         let (context, cancellation) = (self.context.clone(), cancellation.clone());
+        let quarantines = self.quarantines.clone();
         self.runtime.spawn(Pool::Background, async move {
+            quarantines.wait_until_current().await;
+            if quarantines.enter_shard(id).is_err() {
+                return;
+            }
             let replay = cancellation.run_until_cancelled(prepare_orphan(&context, id, owner));
             // The claim reports any error.
             *stored = replay.await.and_then(Result::ok).flatten();

@@ -163,6 +163,7 @@ impl Node {
         if id.0 >= self.shard_count || !self.cluster.own.is_accepting() {
             return None;
         }
+        self.quarantines.enter_shard(id).ok()?;
         let working_set = self.replace_working_set(id, |max_bytes| {
             page_store.open_working_set(id, blocks, !is_awaited, max_bytes)
         });

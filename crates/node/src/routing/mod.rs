@@ -309,6 +309,9 @@ impl Router {
             Ok((ForwardReply::Body(position), body)) => {
                 return Some(Ok(Reply::from_body(body, position)));
             }
+            Ok((ForwardReply::Entries(summary), body)) => {
+                return Some(Ok(Reply::Pull(crate::PullReply::Entries(summary, body))));
+            }
             Ok((ForwardReply::Finished(result), _)) => return Some(result),
             Ok((ForwardReply::Redirect(result), _)) => {
                 delivery.policy.record_answer(member.incarnation);

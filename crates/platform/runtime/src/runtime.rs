@@ -7,6 +7,7 @@ use futures::future::{FutureExt, pending};
 use tokio::sync::oneshot;
 
 use crate::timeout::Timeout;
+use crate::work_subject::{TaskWithSubject, get_work_subject, inherit_subject};
 use crate::{CancellationToken, JobInterruption, Platform, Pool, UntilCancelled, prefetch_on_poll};
 
 /// A platform, and a group of tasks that are cancelled together when an incarnation ends.
@@ -72,7 +73,9 @@ impl Runtime {
 
     /// Runs `task` until it completes or the task group is cancelled.
     pub fn spawn(&self, pool: Pool, task: impl Future<Output = ()> + Send + 'static) {
-        let task = self.run_until_cancelled(task).map(drop);
+        // That pool's work is for all databases, whichever has started it.
+        let subject = get_work_subject().filter(|_| pool != Pool::Log);
+        let task = TaskWithSubject { subject, future: self.run_until_cancelled(task).map(drop) };
         self.platform.spawn(pool, Box::pin(prefetch_on_poll(task)));
     }
 
@@ -112,13 +115,13 @@ impl Runtime {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.platform.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        self.platform.spawn_blocking(inherit_subject(move || drop(sender.send(job()))));
         receive_output(receiver).await
     }
 
     /// Like `run_blocking`, for a job that nothing awaits.
     pub fn spawn_blocking(&self, job: impl FnOnce() + Send + 'static) {
-        self.platform.spawn_blocking(Box::new(job));
+        self.platform.spawn_blocking(inherit_subject(job));
     }
 
     /// Like `run_blocking`, but other jobs overtake `job` while the processor is saturated.
@@ -127,7 +130,8 @@ impl Runtime {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.platform.spawn_blocking_with_low_priority(Box::new(move || drop(sender.send(job()))));
+        self.platform
+            .spawn_blocking_with_low_priority(inherit_subject(move || drop(sender.send(job()))));
         receive_output(receiver).await
     }
 

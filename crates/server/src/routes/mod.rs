@@ -60,6 +60,8 @@ pub async fn route_request(
     router: &Router,
     mut request: Request,
 ) -> Response {
+    // The connection's previous request may have been for another database.
+    flotilla_runtime::set_work_subject(None);
     normalize_path(request.uri_mut());
     if let Some((uri, session)) = split_session_url(request.uri()) {
         *request.uri_mut() = uri;

@@ -61,6 +61,7 @@ async fn render_metrics(
     gauge!("flotilla_client_buffer_bytes").set(state.budget.get_used_bytes() as f64);
     gauge!("flotilla_websocket_state_bytes").set(state.socket_state_budget.get_used_bytes() as f64);
     gauge!("flotilla_transfer_memory_bytes").set(state.config.transfers.get_heap_bytes() as f64);
+    gauge!("flotilla_transfer_jobs").set(state.config.transfers.get_job_count() as f64);
     let text = state.config.exporter.render_metrics(&state.runtime).await;
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text))
 }

@@ -104,6 +104,7 @@ impl Activity {
         let statement = Statement { sql: truncate_text(sql), start_time: now };
         THREAD_STATEMENT.set((truncate_text(name), statement.sql));
         set_current_work(Some(format_thread_statement));
+        flotilla_runtime::inject_fault(format_args!("statement-{name}"));
         let mut state = self.0.lock();
         if state.running.capacity() == 0 {
             state.name = truncate_text(name);

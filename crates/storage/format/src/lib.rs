@@ -1,5 +1,6 @@
 //! The formats of all stored objects. This crate's README describes them.
 
+mod aborts;
 pub mod archive;
 mod backup_policy;
 mod catalog;
@@ -27,6 +28,7 @@ mod v1;
 mod v2;
 mod validation;
 
+pub use aborts::{AbortReport, AbortReports, AbortSubject};
 pub use backup_policy::{BackupPolicy, MAX_HISTORY_RETENTION};
 pub use catalog::{Catalog, CatalogBlock, CatalogBlockRef};
 pub use claims::{ClaimHistory, ClaimId};

@@ -585,6 +585,14 @@ fn create_manifest_with_purge_and_revocation() -> Manifest {
     Manifest { token_revocation, packs_to_purge: [(PACK, 70)].into(), ..create_manifest() }
 }
 
+fn create_abort_reports() -> AbortReports {
+    let subjects =
+        [AbortSubject::Database("shop".parse().unwrap()), AbortSubject::Shard(ShardId(7))];
+    let create_report =
+        |subject| AbortReport { subject, unix_time_ms: 1234, program_version: "0.6.0".to_owned() };
+    AbortReports(subjects.map(create_report).into())
+}
+
 fn create_backup_policy() -> BackupPolicy {
     BackupPolicy {
         version: 3,
@@ -627,6 +635,7 @@ fn objects_of_the_history_and_the_archive_match_their_golden_files() {
     check_golden_file("manifest-with-history", 4, manifest);
     check_golden_file("manifest-with-time-reversal", 5, create_manifest_with_time_reversal());
     check_golden_file("manifest-with-purge", 5, create_manifest_with_purge_and_revocation());
+    check_golden_file("aborts", 5, create_abort_reports());
     check_golden_file("backup-policy", 5, create_backup_policy());
     let last_replacement = Some(Sequence(7));
     check_golden_file(
@@ -700,6 +709,7 @@ proptest! {
         prop_assert!(check_object(manifest, offset, byte) && check_object(step, offset, byte));
         prop_assert!(check_object(create_manifest_with_time_reversal(), offset, byte));
         prop_assert!(check_object(create_manifest_with_purge_and_revocation(), offset, byte));
+        prop_assert!(check_object(create_abort_reports(), offset, byte));
         prop_assert!(check_object(create_backup_policy(), offset, byte));
         prop_assert!(check_object(create_usage_report(), offset, byte));
         let (chunk, progress, problems) = create_archive_objects();

@@ -69,6 +69,7 @@ impl Replica {
         page_store: Arc<PageStore>,
         budget: &Arc<WriteBudget>,
     ) -> Self {
+        flotilla_runtime::inject_fault(format_args!("replay-{id}"));
         let packs = PackSet::new(id, page_store);
         let contents = ShardContents::load_snapshot(&packs, budget, &manifest.value);
         Self {

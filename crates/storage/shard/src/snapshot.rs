@@ -81,6 +81,8 @@ impl Shard {
     /// Writes a snapshot if the shard has changed, and deletes unused packs. Does nothing while the
     /// shard is being moved. Call it on `Pool::Background`.
     pub(crate) async fn run_maintenance(self: &Arc<Self>) {
+        flotilla_runtime::set_work_subject(Some(flotilla_runtime::WorkSubject::Shard(self.id.0)));
+        flotilla_runtime::inject_fault(format_args!("snapshot-{}", self.id));
         let _turn = self.publication_lock.lock().await;
         let Ok(mut stored) = self.stored.try_lock() else { return };
         self.maintain_snapshot(&mut stored, false).await;

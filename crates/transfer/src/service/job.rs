@@ -38,6 +38,7 @@ pub(super) struct Job {
     refusal: watch::Sender<Option<NodeError>>,
     /// Held until the last task and thread of the transfer has ended.
     _permits: Vec<OwnedSemaphorePermit>,
+    _job_counter: Arc<()>,
 }
 
 /// The caller's reference to a job, without which the job is cancelled.
@@ -74,6 +75,7 @@ impl Transfers {
             heap_budget: self.heap_budget.clone(),
             refusal: watch::Sender::default(),
             _permits: permits,
+            _job_counter: self.job_counter.clone(),
         });
         Ok(JobGuard { cancellation: CancellationGuard(job.runtime.clone()), job })
     }

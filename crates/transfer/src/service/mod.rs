@@ -75,14 +75,22 @@ pub struct Transfers {
     config: Arc<TransferConfig>,
     admission: Admission,
     heap_budget: Arc<MemoryBudget>,
+    /// Each job has a reference.
+    job_counter: Arc<()>,
     pull_buffers: Arc<RegionBuffers>,
 }
 
 impl Transfers {
+    /// Returns the number of transfers that hold a slot.
+    pub fn get_job_count(&self) -> usize {
+        Arc::strong_count(&self.job_counter) - 1
+    }
+
     pub fn new(runtime: Runtime, config: TransferConfig) -> Self {
         Self {
             runtime,
             admission: Admission::new(&config),
+            job_counter: Arc::default(),
             heap_budget: create_heap_budget(config.max_running_count),
             pull_buffers: Arc::default(),
             config: Arc::new(config),

@@ -140,6 +140,8 @@ struct JobState {
     /// The thread's CPU time at the job's first yield. Most jobs never yield, and skip the system call.
     initial_cpu_time: Option<Duration>,
     is_long: bool,
+    /// Whether it has been long or has blocked.
+    is_slow: bool,
     /// At the last yield since the job has become long.
     used_cpu_time: Duration,
     is_recorded_as_evictable: bool,
@@ -172,9 +174,13 @@ impl Worker {
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) {
         self.job.set(Some(JobState::default()));
+        #[cfg(debug_assertions)]
+        flotilla_runtime::inject_fault(format_args!("job-{}", std::process::id()));
         job();
         set_job_interruption(None);
-        if let Some(job) = self.job.take().filter(|job| job.is_long) {
+        let job = self.job.take().filter(|job| job.is_slow);
+        job.inspect(|_| metrics::gauge!("flotilla_sql_slow_jobs").decrement(1));
+        if let Some(job) = job.filter(|job| job.is_long) {
             self.end_time_slice(job);
             // A burst of such jobs leaves hundreds of idle threads, which no later pressure would reach.
             release_memory();
@@ -191,6 +197,9 @@ impl Worker {
 
     /// Called by a job that is about to wait without a slot.
     fn record_if_evictable(&self, mut job: JobState) -> JobState {
+        if !std::mem::replace(&mut job.is_slow, true) {
+            metrics::gauge!("flotilla_sql_slow_jobs").increment(1);
+        }
         if let Some(JobInterruption { token, eviction_class: Some(class) }) =
             &*self.interruption.borrow()
         {

@@ -175,6 +175,9 @@ impl Archiver {
         let archive = Arc::new(ShardArchive::default());
         let (archiver, task_archive) = (self.clone(), archive.clone());
         self.store.get_runtime().spawn(Pool::Background, async move {
+            flotilla_runtime::set_work_subject(Some(flotilla_runtime::WorkSubject::Shard(
+                shard.id.0,
+            )));
             archiver.archive_shard(&shard, &task_archive).await;
         });
         archive
