@@ -92,3 +92,24 @@ Other stores had three nodes, 30,000 databases of 10 KB, the standard 4,500 comm
 At `9b0bc6ea`, whose takeovers need status 416, SeaweedFS passed again: 300,638 commits, and at most 0.6 s through a survivor. Ceph was not repeated.
 
 The SQL fuzzer ran for 30 minutes in three processes under AddressSanitizer, with SQLite's C code instrumented too, from the statements of the tests. Its 31,000 inputs found nothing, so the one exit without a panic remains unexplained.
+
+## Partial faults
+
+The rule ended a check at the node's first success, so a node that lost 90% of its requests passed it again and again. The rule is the same now, but each own success cancels one of the peers', and the check ends
+when the node has more successes in a row than it has lost probes. A probe is lost if a later one has overtaken it. If the peers have lost any, the first success ends the check as before.
+A new kind of verdict thus needs 16 losses of the node and none of its peers, which a shared fault gives once in 2^16 times.
+
+| Share of the node's probes that hang | 10% | 20% | 30% | 50% | 90% |
+|---|---|---|---|---|---|
+| Checks that end in a verdict, by calculation | 0.0002% | 0.4% | 4% | 29% | 89% |
+
+A request that still waits starts the next check 0.5 s later. Below 50%, hedges must hide the hangs, so [those of large transfers](bugs/partly-hanging-node.md) changed too.
+
+| Option | Result |
+|---|---|
+| Each own success cancels four of the peers' | Not built. It finds only hangs above 75%, and a blob's hedges exceeded 5 s at 50% |
+| Each cancels 1.25 | Not built. After an outage of 0.7 s, the check would last 56 more rounds, two losses from a verdict |
+| Real successes end a check, as before | A busy node has one in every round. Only an attempt of over 250 ms now does, since it shows a queue in which the probes wait too |
+| A node with any success first hands over its shards | A write took 3.1 s in 1 of 24 seeds, since the hand-over needs the log. Below a quarter of successes, the node is fenced at once |
+| Late probes do not count at a join | `audited-moves` restarts nodes with slow downloads, and 8 seeds failed. Such a node joins, and is then drained without a fence |
+| A measured link rate tells a burst from a cut | Not built. A node knows its rate only after it has filled the link. [The peers repeat its load](bugs/fence-of-an-overloaded-link.md) instead, so both sides stay exchangeable |

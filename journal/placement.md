@@ -134,7 +134,7 @@ In 1 of 60 seeds of `dominant-database` none did for 28 s. The share now omits o
 One of three standard runs still moved 11 shards. The nodes' logs of a shorter run showed a likely cause: 37 shards moved for load in the first two seconds of the set-up, with loads such as 399 against 0, and 2,149 against 267. Each node samples its load twice a second at its own moment,
 so a step in an even load looks like an imbalance. The counts were then 375, 344 and 305, and 31 shards moved back 20 s later, when that load had decayed.
 
-While all counts are even, an imbalance must now outlast the age at which a member's figures stop being recent, 2 s. In `load-step`, 5 of 8 seeds move a shard without that, and none of 30 with it. One standard run of 60 s on real processes then moved none for load, in its set-up either.
+While all counts are even, an imbalance must now outlast the age at which a member's figures stop being recent, 2 s. `load-step` first had 32 shards at three times the rate, and was then given 128. The first form is back as `load-step-on-few-shards`, and passed 16 of 16 seeds. In `load-step`, 5 of 8 seeds move a shard without that, and none of 30 with it. One standard run of 60 s on real processes then moved none for load, in its set-up either.
 
 | Version | Observation |
 |---|---|

@@ -111,4 +111,4 @@ and no link limit: killing a third of 200 nodes took 1.50 s before and 1.57 s af
 All seeds of `run --first-seed 6000000 --seed-count 100000` passed at `22c25c5`, in 14 minutes on 8 cores of an AMD EPYC virtual machine.
 
 At `9b0bc6ea`, 50,000 seeds each of `random-faults` and `random-zone-faults` ran from seed 4000000, and 3,500 of restores, archives, the catalog and spills. **One failed**, seed 4015891 of the first: the final check's export began while
-its shard moved to a node that had just joined, and got `TRANSFER_LOST`. The export service of a real node restarts such a transfer, and the simulator's check does not. The check was left as it is.
+its shard moved to a node that had just joined, and got `TRANSFER_LOST`. That was first blamed on the check. But the check of that build already repeated a lost read, so only the export's start can have failed, which was [a bug of the node](bugs/export-begins-during-a-move.md), and is fixed.

@@ -71,4 +71,4 @@ found no node slow and fenced none. In one, the check of large uploads drained a
 - A round needs the process to run. On real processes, stops of 450 ms in every 500 ms were drained after 8.5 s, and of 500 ms in every 700 ms after 3.5 s.
 - A node with more load than the peer suspends its paced transfers in a check. So a link that carries its log but not its checkpoints, and is fast for 64 KiB, is found only while the peer is busier and no write waits.
 - Only the log pool's wait for a processor counts. A full foreground pool may be a tenant's load, which a drain would only move.
-- A node that saw too few requests to notice a short throttling has no deferral after it. That failed one seed of `backlog-after-throttling` in one build.
+- A peer's throttling defers a node's check too, since [the node may not notice its own](bugs/unnoticed-throttling.md).

@@ -7,4 +7,6 @@ Found by a model tester of histories. With all snapshots stalled, a killed node 
 **Fix.** A claim reserves at most an eighth of the limit, as it did for blobs, and extends that as its pages need.
 
 **Test.** `inline_records_reserve_at_most_an_eighth_of_the_inherited_limit`. The tester's script on real processes then served every database within 0.3 s.
-The scenario `takeover-with-uneven-backlog` has the same load, but also passes without the fix, for an unknown reason.
+The scenario `takeover-with-uneven-backlog` has the same load, and at first also passed without the fix. A database's bytes count twice at admission, so its records stop at half of what the pages leave,
+which at 64 MiB probably stayed within the successor's limit. Claims have since come to use the free write budget too. The successor now has a third of the budget, which holds the pages but not the records as well.
+With the reservation of all records put back, 3 of 3 seeds fail.

@@ -20,5 +20,8 @@ pub use executor::get_log_prefix;
 pub use failure::Failure;
 pub use runner::{Experiment, SeedResult, Summary};
 pub use scale::{PhaseReport, measure_scale};
-pub use scenarios::{Scenario, TakeoverFault, TakeoverReport, measure_takeovers};
+pub use scenarios::{
+    FaultyStore, MatrixCell, Scenario, TakeoverFault, TakeoverReport, list_matrix_cells,
+    measure_takeovers,
+};
 pub use statistics::Statistics;

@@ -100,6 +100,7 @@ impl Cluster {
             recovery_end: Default::default(),
             speed_result: Default::default(),
             has_joined: Default::default(),
+            claim_marker: Default::default(),
             min_shedding_load: services.min_shedding_load,
         });
         runtime.spawn(Pool::Background, health_monitor.clone().sweep_probes());
@@ -276,6 +277,11 @@ impl Cluster {
             return Ok(());
         }
         self.sealer.complete_seal(owner).await
+    }
+
+    /// Keep the result during a claim. Its manifest may name this node already, so that only a takeover ends its wait.
+    pub fn track_claim(&self) -> impl Send + use<> {
+        self.health_monitor.claim_marker.clone()
     }
 
     /// Tells this node's view at once, and all members soon, that this node has claimed `shard`, of which

@@ -6,38 +6,26 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_runtime::Runtime;
 use flotilla_store::Method::{Get, Put};
 use flotilla_store::{MAX_PROBE_BYTES, MIN_PROBE_BYTES, Progress, Store};
-use futures::future::{ready, select};
-use futures::{FutureExt, StreamExt};
 use metrics::gauge;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use crate::announcer::Announcer;
+use crate::check::Check;
 use crate::control::{
     HEARTBEAT_INTERVAL, LONG_TIMEOUT, MAX_TIMEOUT, MIN_ROUND_DURATION, MIN_TIMEOUT, ROUND_COUNT,
-    Tally, compute_backoff,
+    Tally,
 };
 use crate::messenger::Messenger;
-use crate::probe::Objects::{Blobs, Layers, Log, Nodes, Segments, Shards};
+use crate::probe::Objects::{Blobs, Layers, Log, Nodes, Segments, Shards, Watermarks};
 use crate::probe::Step;
 use crate::sql_progress::{SQL, SqlProgress};
 use crate::view::Slowness;
 use crate::{Directory, Member};
 
 pub(crate) const COMMIT: Step = (Put, Log);
-
-/// The check of a step, from when it was overdue until its first success.
-#[derive(Default)]
-pub(crate) struct Check {
-    start_time: Duration,
-    /// How long a node that fails the check may hand over its shards before it is fenced, if it ever is.
-    hand_over_timeout: Option<Duration>,
-    /// Whether a probe of this node has got an error. Errors that are shared end at the next success.
-    has_error: bool,
-    tally: Tally,
-}
 
 pub(crate) struct HealthMonitor {
     pub runtime: Runtime,
@@ -50,8 +38,10 @@ pub(crate) struct HealthMonitor {
     pub sweep_signal: tokio::sync::Notify,
     pub min_shedding_load: u32,
     pub has_joined: AtomicBool,
+    /// Each claim in progress holds a reference.
+    pub claim_marker: Arc<()>,
     pub checks: Mutex<BTreeMap<Step, Check>>,
-    /// When the heartbeat that is being written has started, and how long the previous one took with its repeats.
+    /// When the heartbeat that is being written has started, and how long the previous one's successful attempt took.
     pub heartbeat_times: Mutex<(Option<Duration>, Duration)>,
     /// Until this time, a backlog may fill this node's link.
     pub recovery_end: Mutex<Duration>,
@@ -61,7 +51,7 @@ pub(crate) struct HealthMonitor {
 
 /// Returns all that commits, reads, checkpoints and takeovers need.
 fn list_steps() -> impl Iterator<Item = Step> {
-    let directories = [Log, Blobs, Segments, Layers, Shards, Nodes].into_iter();
+    let directories = [Log, Blobs, Segments, Layers, Shards, Watermarks, Nodes].into_iter();
     directories.flat_map(|o| [(Put, o), (Get, o)]).chain([SQL])
 }
 
@@ -72,7 +62,7 @@ impl HealthMonitor {
         self.start_check((Get, Layers), MAX_PROBE_BYTES);
         self.start_check((Get, Blobs), MAX_PROBE_BYTES);
         list_steps().for_each(|step| self.start_check(step, MIN_PROBE_BYTES));
-        while self.has_check(|check| !check.tally.is_failing()) {
+        while self.has_check(|check| !check.comparison.tally.is_failing()) {
             self.runtime.sleep(self.store.get_typical_latency().min(MIN_ROUND_DURATION)).await;
         }
     }
@@ -96,26 +86,6 @@ impl HealthMonitor {
         true
     }
 
-    /// Returns whether requests wait for a step that only this node fails, so that a takeover would serve them.
-    pub fn needs_takeover(&self) -> bool {
-        self.has_check(|Check { tally, hand_over_timeout, .. }| {
-            let impaired_time = self.runtime.get_elapsed_time(tally.success_time);
-            tally.is_conclusive() && hand_over_timeout.is_some_and(|time| impaired_time >= time)
-        })
-    }
-
-    /// Returns whether a quarter of the evidence for `needs_takeover` is there.
-    pub fn expects_takeover(&self) -> bool {
-        self.has_check(|c| c.hand_over_timeout.is_some() && c.tally.has_successes(ROUND_COUNT / 4))
-    }
-
-    pub fn update_suspension(&self) {
-        let is_impaired = self.has_check(|check| {
-            check.tally.is_conclusive() && check.hand_over_timeout != Some(Duration::ZERO)
-        });
-        self.announcer.set_suspended(is_impaired || self.directory.own.is_slow());
-    }
-
     /// Returns whether this node is impaired, or shares a stall with its peers.
     pub fn is_stalled(&self) -> bool {
         let short_timeout = self.get_round_duration() * ROUND_COUNT / 4;
@@ -127,31 +97,43 @@ impl HealthMonitor {
                 COMMIT | (Get, Nodes) if !is_throttled => MAX_TIMEOUT,
                 _ => LONG_TIMEOUT,
             };
-            check.tally.is_conclusive()
-                || self.runtime.get_elapsed_time(check.start_time) >= timeout
+            check.is_conclusive() || self.runtime.get_elapsed_time(check.progress_time) >= timeout
         })
     }
 
-    /// Returns whether a write to the main bucket is overdue, so that a claim would probably wait too.
+    /// Returns whether a request to the main bucket is overdue, so that a claim would probably wait too.
     pub fn is_main_bucket_overdue(&self) -> bool {
         let start_time = self.heartbeat_times.lock().0;
         start_time.is_some_and(|time| self.runtime.get_elapsed_time(time) >= MIN_TIMEOUT)
-            || self.checks.lock().contains_key(&(Put, Shards))
+            || self.checks.lock().keys().any(|(_, objects)| matches!(objects, Shards | Watermarks))
     }
 
     /// Returns for how long `step` has been probed without a success.
     pub fn get_stall_time(&self, step: Step) -> Duration {
-        let start_time = self.checks.lock().get(&step).map(|check| check.start_time);
+        let start_time = self.checks.lock().get(&step).map(|check| check.progress_time);
         start_time.map_or(Duration::ZERO, |time| self.runtime.get_elapsed_time(time))
     }
 
     /// A cut comes without warning, whereas a full link queues first, and can then stall for longer.
-    fn get_round_duration(&self) -> Duration {
+    pub fn get_round_duration(&self) -> Duration {
         let (main, log) = (self.store.get_log_latencies(), self.log.get_upload_latencies());
-        // The heartbeat shows the queue of a node without commits. It may go to another bucket than the log.
-        let queue_time = self.heartbeat_times.lock().1.saturating_sub(main.p25);
+        // The heartbeat shows the queue of a node without commits.
+        let queue_time = self.get_heartbeat_latency().saturating_sub(main.p25);
         let queue_time = queue_time.max(log.recent.saturating_sub(log.p25));
         (log.p25.max(MIN_ROUND_DURATION) + 2 * queue_time).min(MAX_TIMEOUT / ROUND_COUNT)
+    }
+
+    /// Returns 0 if the main bucket has no log and no burst of transfers, since a delay is then no queue of this node.
+    fn get_heartbeat_latency(&self) -> Duration {
+        let Self { store, log, .. } = self;
+        let is_busy = store.has_transfer_burst() || store.is_backlog_awaited();
+        self.heartbeat_times.lock().1 * u32::from(is_busy || !log.has_log_buckets())
+    }
+
+    /// Returns whether a full link may be what delays a request. In either direction, it would delay the log too.
+    pub fn has_queue(&self) -> bool {
+        let latency = self.log.get_latency().max(self.get_stall_time(COMMIT));
+        2 * latency.max(self.get_heartbeat_latency()) >= Progress::QUEUE_LATENCY
     }
 
     fn has_check(&self, is_match: impl Fn(&Check) -> bool) -> bool {
@@ -159,18 +141,24 @@ impl HealthMonitor {
     }
 
     /// A whole zone can lose its log quorum, and its nodes would then take most rounds of each comparison.
-    fn find_accepting_peer(&self, index: usize) -> Option<Arc<Member>> {
+    pub fn find_accepting_peer(&self, index: usize) -> Option<Arc<Member>> {
         let mut peers = self.directory.get_peers();
         peers.retain(|peer| peer.is_accepting());
         let own_zone = self.directory.own.get_zone();
-        let rank = |peer: &Arc<Member>| (peer.lacks_log_quorum(), peer.get_zone() == own_zone);
+        let failed_members = self.directory.get_view().get_failed_members().clone();
+        let rank = |peer: &Arc<Member>| {
+            // The errors of a dead peer would look like a shared fault.
+            let is_dead = failed_members.contains(&peer.incarnation)
+                || !peer.detector.lock().get_state().is_reply();
+            (is_dead, peer.lacks_log_quorum(), peer.get_zone() == own_zone)
+        };
         let best_rank = peers.iter().map(rank).min();
         peers.retain(|peer| Some(rank(peer)) <= best_rank);
         peers.into_iter().cycle().nth(index)
     }
 
     /// Returns that of the step's real traffic. The heartbeat shows a node without commits that its writes stall.
-    fn get_progress(&self, step: Step, size: u64) -> Progress {
+    pub fn get_progress(&self, step: Step, size: u64) -> Progress {
         let Self { store, log, .. } = self;
         match step {
             COMMIT => {
@@ -213,68 +201,13 @@ impl HealthMonitor {
             self.start_quorum_check();
         }
         // Without a peer that takes shards, even an impaired node serves what it can.
-        if self.has_check(|check| check.tally.is_conclusive())
-            && self.find_accepting_peer(0).is_none()
-        {
-            self.checks.lock().values_mut().for_each(|check| check.tally = Tally::default());
+        if self.has_check(Check::is_conclusive) && self.find_accepting_peer(0).is_none() {
+            self.checks
+                .lock()
+                .values_mut()
+                .for_each(|check| check.comparison.tally = Tally::default());
         }
         self.update_suspension();
-    }
-
-    fn start_check(self: &Arc<Self>, step: Step, size: u64) {
-        // A hand-over needs durable small commits, and ends no wait for a download. No request waits for a checkpoint.
-        let hand_over_timeout = match step {
-            (Put, Log | Blobs) if size == MIN_PROBE_BYTES => Some(Duration::ZERO),
-            (method, _) => (method == Get).then_some(MIN_TIMEOUT),
-        };
-        self.checks.lock().entry(step).or_insert_with(|| {
-            self.runtime.spawn(Pool::Log, self.clone().run_check(step, size));
-            let start_time = self.runtime.get_monotonic_time();
-            Check { start_time, hand_over_timeout, ..Check::default() }
-        });
-    }
-
-    /// Compares this node with its peers until a probe or a real request of `step` succeeds.
-    async fn run_check(self: Arc<Self>, step: Step, size: u64) {
-        let (log, success_count) = (&self.log, self.get_progress(step, size).success_count);
-        // A transfer may be late because it is large, paced or queued, which a successful probe shows. A batch is
-        // none of those for long.
-        let trusts_probes = step != COMMIT || log.get_stalled_time() < MAX_TIMEOUT - MIN_TIMEOUT;
-        let lock_check = || MutexGuard::map(self.checks.lock(), |all| all.entry(step).or_default());
-        let get_interval = || {
-            let Check { start_time, tally, .. } = *lock_check();
-            let failure_time = self.runtime.get_elapsed_time(start_time.max(tally.success_time));
-            self.get_round_duration().max(compute_backoff(failure_time))
-        };
-        // Several large probes at once would fill a link.
-        let max_count = if size == MIN_PROBE_BYTES { usize::MAX } else { 1 };
-        let own_results = self.repeat_attempts(max_count, get_interval, |round| {
-            // The first probe stays, in case the step is only slow. The timeout of the others bounds their number.
-            self.run_probe(step, size, if round == 0 { LONG_TIMEOUT } else { MAX_TIMEOUT })
-        });
-        let own_success = own_results.any(|latency| {
-            lock_check().has_error |= latency.is_none();
-            if step == COMMIT && latency.is_some() && log.get_stalled_time() >= MIN_TIMEOUT {
-                log.reset_backoff(self.get_stall_time(step) >= MIN_TIMEOUT);
-            }
-            ready(latency.is_some() && trusts_probes)
-        });
-        let peer_results = self.repeat_attempts(max_count, get_interval, |round| {
-            // Most checks end in their first round, and need no peer.
-            let is_due = round > 0 && !lock_check().tally.is_conclusive();
-            self.probe_peer(self.find_accepting_peer(round).filter(|_| is_due), step, size)
-        });
-        let real_success = peer_results.skip(1).any(|latency| {
-            if lock_check().tally.record_probe(latency.is_some(), self.runtime.get_monotonic_time())
-            {
-                tracing::error!(?step, size, "requests make no progress, unlike the peers'");
-            }
-            ready(self.get_progress(step, size).success_count != success_count)
-        });
-        select(own_success.boxed(), real_success.boxed()).await;
-        if self.checks.lock().remove(&step).is_some_and(|check| check.tally.is_conclusive()) {
-            tracing::info!(?step, "the requests of this node make progress again");
-        }
     }
 
     pub fn export_gauges(&self) {

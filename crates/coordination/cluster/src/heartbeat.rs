@@ -63,10 +63,12 @@ impl HealthMonitor {
                 || interval.max(compute_backoff(runtime.get_elapsed_time(start_time)));
             let results = self.repeat_attempts(usize::MAX, get_interval, |_| {
                 let put = store.try_put(&key, self.encode_heartbeat(&heartbeat));
-                runtime.run_with_timeout(MAX_TIMEOUT, put)
+                let send_time = runtime.get_monotonic_time();
+                let put = runtime.run_with_timeout(MAX_TIMEOUT, put);
+                put.map(move |result| result?.ok().map(|_| runtime.get_elapsed_time(send_time)))
             });
-            results.boxed().any(|result| ready(matches!(result, Some(Ok(_))))).await;
-            *self.heartbeat_times.lock() = (None, runtime.get_elapsed_time(start_time));
+            let latency = results.filter_map(ready).boxed().next().await;
+            *self.heartbeat_times.lock() = (None, latency.unwrap_or_default());
             // At most every second heartbeat is early, so that sparse commits add few writes.
             let log_end = log.wait_for_unrecorded_end(recorded_lsn);
             let log_end = if is_early { pending().boxed() } else { log_end.boxed() };

@@ -4,6 +4,7 @@
 //! log's seal and the manifests' compare-and-swap decide who owns what.
 
 mod announcer;
+mod check;
 mod cluster;
 mod control;
 mod directory;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::keys::{
-    HEARTBEAT_PREFIX, MANIFEST_PREFIX, NODE_PREFIX, format_pack_key, format_segment_key,
+    HEARTBEAT_PREFIX, MANIFEST_PREFIX, NODE_PREFIX, WATERMARK_PREFIX, format_pack_key,
+    format_segment_key,
 };
 use flotilla_format::{Epoch, PackId, ShardId};
 use flotilla_store::{Method, PutCondition, TrafficClass};
@@ -27,6 +28,8 @@ pub(crate) enum Objects {
     Segments,
     Layers,
     Shards,
+    #[strum(serialize = "manifest-watermarks")]
+    Watermarks,
     Nodes,
     Heartbeats,
     /// No directory: see `sql_progress`.
@@ -73,6 +76,7 @@ impl HealthMonitor {
                 Objects::Segments => (format_segment_key(own.incarnation, id), PutCondition::None),
                 Objects::Layers => (format_pack_probe_key(id), PutCondition::None),
                 Objects::Shards => (generate_key(MANIFEST_PREFIX), PutCondition::Absent),
+                Objects::Watermarks => (generate_key(WATERMARK_PREFIX), PutCondition::Absent),
                 Objects::Nodes => (generate_key(NODE_PREFIX), PutCondition::Absent),
                 Objects::Heartbeats => (generate_key(HEARTBEAT_PREFIX), PutCondition::None),
             };
@@ -93,7 +97,7 @@ impl HealthMonitor {
             // A probe lasts for up to `LONG_TIMEOUT`, and a cancelled PUT may still be stored.
             self.runtime.sleep(2 * LONG_TIMEOUT).await;
             self.log.start_probe_sweep(2 * LONG_TIMEOUT);
-            for prefix in [MANIFEST_PREFIX, NODE_PREFIX, HEARTBEAT_PREFIX] {
+            for prefix in [MANIFEST_PREFIX, WATERMARK_PREFIX, NODE_PREFIX, HEARTBEAT_PREFIX] {
                 store.sweep_probes(prefix).await;
             }
             let packs = store.list(format_pack_probe_key(0).trim_end_matches('0')).await;

@@ -17,6 +17,8 @@ use crate::announcer::Announcer;
 use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION, MIN_TIMEOUT, PingResult};
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
+use crate::slowness::SLOW_FACTOR;
+use crate::view::Phase;
 use crate::{Directory, Member};
 
 /// For each seal that it has in progress, a node lets other watchers go first.
@@ -106,7 +108,11 @@ impl Sealer {
         let Some(peer) = member.filter(|_| incarnation != self.directory.own.incarnation) else {
             return;
         };
-        while self.messenger.ping(&peer, CHECK_TIME).await == PingResult::Healthy {
+        // A member that is suspended or much slower than this node may be unable to complete its seal.
+        while self.messenger.ping(&peer, CHECK_TIME).await == PingResult::Healthy
+            && peer.get_phase() != Phase::Joining
+            && peer.get_delay() < SLOW_FACTOR * self.directory.own.get_delay() + CHECK_TIME
+        {
             self.runtime.sleep(MIN_ROUND_DURATION).await;
         }
     }

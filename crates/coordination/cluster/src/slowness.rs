@@ -18,7 +18,7 @@ use crate::health::{COMMIT, HealthMonitor};
 use crate::view::{Slowness, WATCHED_MEMBER_COUNT};
 
 /// A node or a probe is late if its delay exceeds this multiple of the fastest peer's.
-const SLOW_FACTOR: u32 = 3;
+pub(crate) const SLOW_FACTOR: u32 = 3;
 /// It shows a link with a low rate even while that is idle.
 const LINK_PROBE_BYTES: u64 = 64 << 10;
 /// A node that may be uploading a backlog is checked only after it has been late for this time.
@@ -47,6 +47,13 @@ impl HealthMonitor {
         (is_recovering || self.store.has_transfer_burst()) && wake_delay <= self.get_peer_delay()
     }
 
+    /// A node with few requests may get too few refusals to notice the throttling of all.
+    fn is_peer_throttled(&self) -> bool {
+        let view = self.directory.get_view();
+        let peers = view.get_successors(self.directory.own.incarnation);
+        peers.take(WATCHED_MEMBER_COUNT).any(|peer| peer.state.lock().is_throttled)
+    }
+
     /// A node without peers is its own reference.
     fn get_peer_delay(&self) -> Duration {
         self.find_fastest_peer().as_ref().unwrap_or(&self.directory.own).get_delay()
@@ -70,14 +77,17 @@ impl HealthMonitor {
         let wake_delay = (runtime.get_elapsed_time(due_time) / 2).min(PING_INTERVAL);
         let log_latency = log.get_latency().max(self.get_stall_time(COMMIT));
         let must_return = !directory.get_view().allows_slowness(&directory.own);
+        let is_throttled = log.is_throttled();
         directory.own.update_state(|state| {
+            state.is_throttled = is_throttled;
             state.wake_delay = (7 * state.wake_delay + wake_delay) / 8;
             state.log_latency = log_latency;
             state.slowness.take_if(|_| must_return);
         });
         // Waiting writes, throttling, a stall of all nodes and a takeover each leave a backlog.
         if store.is_backlog_awaited()
-            || log.is_throttled()
+            || is_throttled
+            || self.is_peer_throttled()
             || self.get_peer_delay() >= MIN_TIMEOUT
             || !directory.get_view().get_failed_members().is_empty()
         {

@@ -69,8 +69,11 @@ pub(crate) struct MemberState {
     pub weight_reduction: u8,
     /// Its check of a step is likely to end in a takeover.
     pub is_suspect: bool,
+    /// It has failed the check of a kind of store request.
+    pub has_store_fault: bool,
     /// It can then replace no member, and so does not count as a watcher.
     pub lacks_log_quorum: bool,
+    pub is_throttled: bool,
     pub slowness: Option<Slowness>,
     pub log_latency: Duration,
     /// The moving average of how late its timer is.
@@ -153,6 +156,11 @@ impl Member {
 
     pub fn is_suspected(&self) -> bool {
         self.is_suspected.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the member is replaced for a fault that no request has caused.
+    pub fn has_store_fault(&self) -> bool {
+        self.state.lock().has_store_fault
     }
 
     pub(crate) fn lacks_log_quorum(&self) -> bool {

@@ -234,6 +234,7 @@ impl Node {
     }
 
     async fn acquire_shard(self: Arc<Self>, id: ShardId, grant: Option<Grant>) {
+        let _claim_marker = self.cluster.track_claim();
         let replica = self.ownership.replicas.take_replica(id);
         let (replica, ()) = futures::join!(replica, self.quarantines.wait_until_current());
         if let Err(error) = self.quarantines.enter_shard(id) {

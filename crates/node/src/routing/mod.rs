@@ -317,6 +317,8 @@ impl Router {
                 delivery.policy.record_answer(member.incarnation);
                 return self.record_route(delivery, result);
             }
+            // The request has not caused that owner's end.
+            Err(CallError::Unknown) if member.has_store_fault() => {}
             Err(CallError::Unknown) => delivery.policy.record_no_answer(member.incarnation),
             Err(_) => delivery.policy.record_undelivered(),
         }

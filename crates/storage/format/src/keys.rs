@@ -21,6 +21,7 @@ pub const PACK_PREFIX: &str = "layers/";
 /// Starts the name of a probe beside other objects. It sorts after their names, and `parse_key_id` refuses it.
 pub const PROBE_NAME_PREFIX: &str = "probe-";
 pub const PROBE_PREFIX: &str = "probes/";
+pub const WATERMARK_PREFIX: &str = "manifest-watermarks/";
 
 pub fn format_node_key(incarnation: IncarnationId) -> String {
     format!("{NODE_PREFIX}{incarnation}")
@@ -48,7 +49,7 @@ pub fn format_manifest_key(shard: ShardId) -> String {
 
 /// It sorts before the manifest, so a copy of the bucket in key order has no watermark above its manifest.
 pub fn format_watermark_key(shard: ShardId) -> String {
-    format!("manifest-watermarks/{shard}")
+    format!("{WATERMARK_PREFIX}{shard}")
 }
 
 pub fn format_log_prefix(incarnation: IncarnationId) -> String {

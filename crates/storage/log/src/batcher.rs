@@ -196,7 +196,7 @@ impl Batcher {
         self.has_queue() || self.is_window_closed()
     }
 
-    fn is_window_closed(&self) -> bool {
+    pub fn is_window_closed(&self) -> bool {
         let window = if self.has_queue() { BATCHES_PER_ROUND_TRIP.into() } else { SLOT_WINDOW };
         self.next_slot >= self.window_start + window
     }

@@ -78,6 +78,8 @@ pub struct Log {
     pub(crate) unsegmented_bytes: AtomicU64,
     /// The oldest of those bytes, which do not count towards `max_unsegmented_bytes`.
     pub(crate) exempt_bytes: AtomicU64,
+    /// The size of the batches in flight.
+    pub(crate) uploading_bytes: AtomicU64,
     pub(crate) upload_signal: Notify,
     pub(crate) segment_signal: Notify,
     is_fenced: AtomicBool,
@@ -134,6 +136,7 @@ impl Log {
             checkpointed_lsn: AtomicU64::new(0),
             unsegmented_bytes: AtomicU64::new(0),
             exempt_bytes: AtomicU64::new(0),
+            uploading_bytes: AtomicU64::new(0),
             upload_signal: Notify::new(),
             segment_signal: Notify::new(),
             is_fenced: AtomicBool::new(false),

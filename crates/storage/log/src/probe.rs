@@ -1,5 +1,6 @@
 //! Shows whether this node can use the log's objects in a quorum of its buckets.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -67,7 +68,9 @@ impl Log {
         if method == Method::Put {
             let overdue_size =
                 self.buckets.select_quorum_value(|store| get_progress(store).overdue_size);
-            return Progress { overdue_size, success_count: 0 };
+            let success_count =
+                self.buckets.select_quorum_value(|store| get_progress(store).success_count);
+            return Progress { overdue_size, success_count };
         }
         let members = self.buckets.list_with_main_bucket().into_iter();
         members.map(|member| get_progress(&member.store)).fold(
@@ -82,6 +85,19 @@ impl Log {
     /// Returns those of an upload to a quorum.
     pub fn get_upload_latencies(&self) -> Latencies {
         self.buckets.get_upload_latencies()
+    }
+
+    /// See `Store::estimate_queued_bytes`. It has the batches, the main bucket and one copy of each blob.
+    pub fn estimate_queued_bytes(&self) -> u64 {
+        let batch_bytes = self.uploading_bytes.load(Ordering::Relaxed);
+        let blob_bytes = self.buckets.select_quorum_value(Store::estimate_queued_bytes);
+        let main_bytes = self.log_store.estimate_queued_bytes() * u64::from(self.has_log_buckets());
+        batch_bytes + blob_bytes + main_bytes
+    }
+
+    /// Returns that of the latest batch that a quorum has stored.
+    pub fn get_last_upload_latency(&self) -> Duration {
+        self.state.lock().batcher.last_latency
     }
 
     /// Call it when a probe has succeeded while the log is stalled, so that the log gets as many attempts as the probes.

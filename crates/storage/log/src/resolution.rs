@@ -12,7 +12,7 @@ use flotilla_format::{IncarnationId, NodeRecord, Slot, SlotContent, StoredFormat
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store};
-use futures::future::{join, join_all};
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -26,8 +26,8 @@ use crate::slots::{DAMAGED_SLOT_READ_COUNT, ListedSlot, is_batch_size, list_slot
 const MAX_CONCURRENT_SLOTS: usize = 96;
 /// Without the listing, a second of log takes about as many further round trips.
 const LISTING_TIMEOUT_ROUND_TRIPS: u32 = 10;
-/// A bucket that has just voted and then takes this long has failed. The slots are then resolved again.
-const IDENTITY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A voter has at least this long to show its identity after a quorum has. The slots are then resolved again.
+const MIN_IDENTITY_DELAY: Duration = Duration::from_millis(200);
 
 pub(crate) struct ClosedLog {
     /// The slots with all their entries.
@@ -41,6 +41,8 @@ struct Resolver {
     target: IncarnationId,
     /// The members whose seals or fences the result depends on.
     voter_indexes: Mutex<BTreeSet<usize>>,
+    /// The members that have voted, and then not shown their identity. Such a bucket may take writes and serve no read.
+    silent_indexes: Mutex<BTreeSet<usize>>,
 }
 
 /// `record` must be frozen.
@@ -81,7 +83,8 @@ impl Resolver {
         target: IncarnationId,
         record: &NodeRecord,
     ) -> Result<ClosedLog, ObjectError> {
-        let resolver = Arc::new(Self { buckets, target, voter_indexes: Mutex::default() });
+        let (voter_indexes, silent_indexes) = Default::default();
+        let resolver = Arc::new(Self { buckets, target, voter_indexes, silent_indexes });
         loop {
             resolver.buckets.check_quorum_exists()?;
             let (slots, fence_time) =
@@ -98,26 +101,60 @@ impl Resolver {
         if !self.buckets.is_main_bucket() {
             let key = &format_fence_key(self.target);
             let quorum_size = self.buckets.get_quorum_size(Mutation::FenceOneBucket);
-            let buckets = BucketSet { quorum_size, ..self.buckets.clone() };
-            let put =
-                |store: Store| async move { store.put(key, SlotContent::Seal.encode()).await };
-            let responses = buckets.collect_responses(false, put).await;
-            self.voter_indexes.lock().extend(responses.into_iter().map(|(index, ())| index));
+            let put = |index: usize| async move {
+                self.wait_until_readable(index).await;
+                self.buckets.members[index].store.put(key, SlotContent::Seal.encode()).await;
+                index
+            };
+            let voters = self.buckets.list_voters();
+            let puts: FuturesUnordered<_> = voters.map(|(index, _)| put(index)).collect();
+            let indexes: Vec<_> = puts.take(quorum_size).collect().await;
+            self.voter_indexes.lock().extend(indexes);
         }
         self.buckets.get_runtime().get_monotonic_time()
     }
 
+    async fn has_identity(&self, index: usize) -> bool {
+        match &self.buckets.members[index].bucket {
+            Some(bucket) => bucket.has_identity(&self.buckets.main_store).await,
+            None => true,
+        }
+    }
+
+    /// A silent member would otherwise void each further resolution by its vote.
+    async fn wait_until_readable(&self, index: usize) {
+        if self.silent_indexes.lock().contains(&index) {
+            self.has_identity(index).await;
+        }
+    }
+
     /// An emptied bucket accepts a seal in a slot where it had a batch. Its connections may have survived.
     async fn are_voters_intact(&self) -> bool {
-        let indexes = std::mem::take(&mut *self.voter_indexes.lock());
-        let buckets = indexes.into_iter().filter_map(|i| self.buckets.members[i].bucket.as_ref());
-        let checks = join_all(buckets.map(|bucket| bucket.has_identity(&self.buckets.main_store)));
+        let mut unchecked_indexes = std::mem::take(&mut *self.voter_indexes.lock());
         if is_mutated(Mutation::SkipSealerIdentityCheck) {
             return true;
         }
-        let results = self.buckets.get_runtime().run_with_timeout(IDENTITY_TIMEOUT, checks).await;
-        results.is_some_and(|results| !results.contains(&false))
-            && self.buckets.check_quorum_exists().is_ok()
+        let (runtime, quorum_size) = (self.buckets.get_runtime(), self.buckets.quorum_size);
+        let check = |index| self.has_identity(index).map(move |is_intact| (index, is_intact));
+        let mut checks: FuturesUnordered<_> = (0..self.buckets.members.len()).map(check).collect();
+        let (start_time, mut intact_count) = (runtime.get_monotonic_time(), 0);
+        while !unchecked_indexes.is_empty() {
+            // Without a quorum of readable buckets, another resolution would wait too.
+            let timeout = MIN_IDENTITY_DELAY.max(runtime.get_elapsed_time(start_time));
+            let response = match intact_count >= quorum_size {
+                true => runtime.run_with_timeout(timeout, checks.next()).await.flatten(),
+                false => checks.next().await,
+            };
+            let Some((index, is_intact)) = response else {
+                self.silent_indexes.lock().extend(unchecked_indexes);
+                return false;
+            };
+            if unchecked_indexes.remove(&index) && !is_intact {
+                return false;
+            }
+            intact_count += usize::from(is_intact);
+        }
+        self.buckets.check_quorum_exists().is_ok()
     }
 
     /// Resolves every slot from `first_slot` on, up to `slot_window` consecutive seals, which the owner can
@@ -198,8 +235,10 @@ impl Resolver {
         {
             return Ok(batch);
         }
-        let seal_bucket =
-            |(index, member)| seal_copy(member, key).map(move |object| (index, object));
+        let seal_bucket = |(index, member)| {
+            let copy = self.wait_until_readable(index).then(move |()| seal_copy(member, key));
+            copy.map(move |object| (index, object))
+        };
         let mut copies: FuturesUnordered<_> = self.buckets.list_voters().map(seal_bucket).collect();
         let quorum_size = self.buckets.get_quorum_size(Mutation::SealOneBucket);
         let (mut seal_count, mut damaged_copies) = (0, Vec::new());

@@ -18,7 +18,8 @@ use crate::quorum::Member;
 use crate::{ConfirmationTicket, Log};
 
 const WINDOW_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A stalled upload is cancelled at the first check at which other uploads have made its entries durable.
+/// A stalled upload is cancelled at the first check at which other uploads have made its entries durable, unless
+/// the window is closed. On a slow link, every upload that could open it would be cancelled too.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A slot's bytes never change, so an upload can be repeated.
@@ -100,13 +101,20 @@ impl Log {
             |member: &Member| self.clone().upload_copy(member.clone(), upload.clone());
         let mut copies =
             pin!(self.buckets.request_quorum(Some(Mutation::AcknowledgeOneCopy), upload_copy));
-        let is_stored = loop {
+        self.uploading_bytes.fetch_add(upload.bytes.len() as u64, Ordering::Relaxed);
+        let result = loop {
             match self.runtime.run_with_timeout(STALL_CHECK_INTERVAL, &mut copies).await {
-                Some(is_stored) => break is_stored,
-                None if upload.lsns.last() <= Some(&self.get_durable_lsn()) => return,
+                Some(is_stored) => break Some(is_stored),
+                None if upload.lsns.last() <= Some(&self.get_durable_lsn())
+                    && !self.state.lock().batcher.is_window_closed() =>
+                {
+                    break None;
+                }
                 None => {}
             }
         };
+        self.uploading_bytes.fetch_sub(upload.bytes.len() as u64, Ordering::Relaxed);
+        let Some(is_stored) = result else { return };
         if !is_stored {
             self.state.lock().batcher.record_failure(&upload.lsns);
             return self.upload_signal.notify_one();

@@ -43,6 +43,8 @@ pub struct StoreProfile {
     pub stall_probability: f64,
     /// The request fails without effect: status 503, or 409 for a conditional write.
     pub refusal_probability: f64,
+    /// This machine gets no such refusal.
+    pub unrefused_machine: Option<usize>,
     /// The request takes effect and the caller gets an error.
     pub lost_response_probability: f64,
     /// The caller gets an error, and the request takes effect up to 30 s later.
@@ -58,6 +60,7 @@ impl Default for StoreProfile {
             reconnection_probability: 0.01,
             stall_probability: 0.001,
             refusal_probability: 0.0,
+            unrefused_machine: None,
             lost_response_probability: 0.0,
             late_landing_probability: 0.0,
         }
@@ -362,7 +365,9 @@ impl Exchange {
         let request_delay = random::generate_duration(Duration::ZERO..latency);
         sleep(request_delay).await;
 
-        if draw_fault("fault.store_refusal", profile.refusal_probability) {
+        if profile.unrefused_machine != Some(request.machine)
+            && draw_fault("fault.store_refusal", profile.refusal_probability)
+        {
             return drop(sender.send(Err(refusal)));
         }
         // Of a killed process's requests, some were never sent and some land much later.

@@ -89,13 +89,12 @@ pub async fn run_uneven_commit_sizes() -> Result<(), Failure> {
 }
 
 /// An even load begins, 0.75 s earlier on one node than on the others. No shard may move.
-pub async fn run_load_step() -> Result<(), Failure> {
-    // With fewer shards, a single one exceeds the tolerance of the counts.
-    let mut config = ClusterConfig::new(MACHINE_COUNT, 128, 256);
+pub async fn run_load_step(shard_count: u32, interval_ms: u64) -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(MACHINE_COUNT, shard_count, 256);
     config.node.base_load = 10;
     run_script(config, async |cluster| {
         let databases = cluster.list_one_database_per_shard();
-        let interval = Duration::from_millis(150);
+        let interval = Duration::from_millis(interval_ms);
         // The load of the set-up decays, and the counts are then even.
         sleep(Duration::from_secs(60)).await;
         let initial_count = get_move_count();

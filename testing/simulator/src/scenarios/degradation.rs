@@ -342,8 +342,13 @@ pub async fn run_return_with_idle_log() -> Result<(), Failure> {
 }
 
 /// After a stall or throttling of all nodes, one has a queue for 13 s longer. It must keep its shards.
-pub async fn run_backlog_after_shared_fault(is_stall: bool) -> Result<(), Failure> {
+/// With `is_unnoticed`, that node happens to get no refusal.
+pub async fn run_backlog_after_shared_fault(
+    is_stall: bool,
+    is_unnoticed: bool,
+) -> Result<(), Failure> {
     run_script(configure_cluster(3), async |cluster| {
+        cluster.store.profile.lock().unrefused_machine = is_unnoticed.then_some(0);
         cluster.measure_p99(PERIOD).await?;
         let stall = cluster.intercept_store(Phase::Request, Effect::Hold, move |_| is_stall);
         cluster.store.profile.lock().refusal_probability = if is_stall { 0.0 } else { 0.3 };

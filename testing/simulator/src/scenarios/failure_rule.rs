@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, get_database_name};
 use flotilla_node::Operation;
-use flotilla_store::MAX_PROBE_BYTES;
+use flotilla_store::{MAX_PROBE_BYTES, MIN_PROBE_BYTES};
 use futures::future::join_all;
 
 use super::damaged_objects::execute_sql;
@@ -17,18 +17,18 @@ use super::script::{
 };
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
-use crate::environment::{Effect, Method, Phase, StoreRequest};
-use crate::executor::{random, sleep, start_task, wait_until};
+use crate::environment::{Effect, LinkProfile, Method, Phase, StoreRequest};
+use crate::executor::{get_time, random, sleep, start_task, wait_until};
 use crate::failure::{Failure, require};
 use crate::statistics::get_statistics;
 
 /// With the standard latency, a request takes 40-60 ms.
-const REGIONAL_DELAY: Range<Duration> = Duration::from_millis(35)..Duration::from_millis(50);
-const WRITE_INTERVAL: Duration = Duration::from_millis(200);
+pub const REGIONAL_DELAY: Range<Duration> = Duration::from_millis(35)..Duration::from_millis(50);
+pub const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A method and a key prefix. `None` is any method.
 #[derive(Clone, Copy, Debug)]
-struct RequestKind(Option<Method>, &'static str);
+pub struct RequestKind(pub Option<Method>, pub &'static str);
 
 impl RequestKind {
     fn draw_kind() -> Self {
@@ -51,7 +51,7 @@ impl RequestKind {
         )
     }
 
-    fn is_match(self, request: &StoreRequest) -> bool {
+    pub fn is_match(self, request: &StoreRequest) -> bool {
         request.is_request_for(self.0.unwrap_or(request.method), self.1)
     }
 }
@@ -254,6 +254,52 @@ pub async fn run_hang_above_probe_size() -> Result<(), Failure> {
         execute_sql(cluster, &name, "CREATE TABLE large AS SELECT randomblob(6000000)").await?;
         wait_for_match(&hang).await?;
         wait_for_condition("the drain", || owner.machine.get_shard_count() == 0).await
+    })
+    .await
+}
+
+/// A blob and then one large probe hang on one node, whose other requests succeed. It must keep its shards.
+pub async fn run_one_hanging_probe() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        let index = cluster.find_owner(0)?.index;
+        let blob_hang = cluster.hold_real_uploads(index, "blobs/");
+        let mut has_held_probe = false;
+        let probe_hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == index
+                && request.body.len() as u64 > MIN_PROBE_BYTES
+                && request.is_request_for(Method::Put, "blobs/")
+                && !request.is_real_upload("blobs/")
+                && !std::mem::replace(&mut has_held_probe, true)
+        });
+        let write = cluster.run_operation(Target::Any, OperationKind::LargeWrite, 0);
+        wait_for_match(&probe_hang).await?;
+        let machine = &cluster.machines[index];
+        let is_drained = wait_until(Duration::from_secs(5), || !machine.is_ready()).await;
+        drop(blob_hang);
+        require_success("the large write", [write.await])?;
+        require(!is_drained, || "the healthy node was drained".to_owned())
+    })
+    .await
+}
+
+/// All links are equally slow, and one node's commits far exceed its link's rate. No node may be fenced.
+pub async fn run_load_far_above_link_rate() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 1, 32);
+    config.workload.payload_bytes =
+        random::choose_item(&[2000..8000, 20_000..60_000, 2000..150_000]);
+    let config = if random::generate_bool(0.3) { config.with_zones() } else { config };
+    run_script(config, async |cluster| {
+        let bytes_per_second = random::choose_item(&[250_000, 500_000, 1_000_000]);
+        cluster.set_link_profiles(LinkProfile::new_limited(bytes_per_second));
+        let end_time = get_time() + Duration::from_secs(40);
+        let run_client = async |index: usize| {
+            while get_time() < end_time {
+                cluster.run_operation(Target::Any, OperationKind::Write, index % 32).await;
+            }
+        };
+        join_all((0..random::choose_item(&[32, 128, 256])).map(run_client)).await;
+        cluster.set_link_profiles(LinkProfile::default());
+        cluster.require_no_fencing()
     })
     .await
 }

@@ -15,6 +15,7 @@ mod cursors;
 mod damaged_objects;
 mod degradation;
 mod failure_rule;
+mod fault_matrix;
 mod fencing;
 mod forwarding;
 mod hand_over;
@@ -49,6 +50,7 @@ use std::time::Duration;
 
 use flotilla_checker::OperationKind;
 
+pub use fault_matrix::{FaultyStore, MatrixCell, list_matrix_cells};
 pub use limited_links::takeover_times::{TakeoverFault, TakeoverReport, measure_takeovers};
 pub(crate) use script::require_success;
 
@@ -551,6 +553,12 @@ pub enum Scenario {
     HangAboveProbeSize,
     /// 90% of one node's requests hang. It fails, since the few successes delay its replacement.
     HangOfMostRequests,
+    /// One cell of the matrix of stores, kinds of requests, faults and kills.
+    FaultMatrix,
+    /// A single large probe of a healthy node hangs.
+    OneHangingProbe,
+    /// The only busy node has a load far above the rate of all links.
+    LoadFarAboveLinkRate,
     /// One of two nodes pauses briefly, and then for good.
     PauseAfterShortPauses,
     /// PUTs take 150 ms, and heartbeats must stay at one a second.
@@ -563,6 +571,8 @@ pub enum Scenario {
     UnevenCommitSizes,
     /// An even load reaches one node 0.75 s before the others.
     LoadStep,
+    /// The same with few shards, each of which has three times the load.
+    LoadStepOnFewShards,
     /// Other processes take seven eighths of a node's processor.
     StarvedProcessor,
     /// A node's processor becomes three times as slow.
@@ -685,6 +695,8 @@ pub enum Scenario {
     SlowNodeDuringLightThrottling,
     /// The same after throttling.
     BacklogAfterThrottling,
+    /// The same, but the node with the backlog gets no refusal.
+    BacklogAfterUnnoticedThrottling,
     /// One of three nodes is briefly slow, on links of 1.4 times the demand.
     ReturnOnLimitedLinks,
     /// The owner of an idle shard with a damaged manifest drains.
@@ -1155,6 +1167,9 @@ impl Scenario {
                 failure_rule::run_hanging_large_downloads(true).await
             }
             Self::HangAboveProbeSize => failure_rule::run_hang_above_probe_size().await,
+            Self::OneHangingProbe => failure_rule::run_one_hanging_probe().await,
+            Self::LoadFarAboveLinkRate => failure_rule::run_load_far_above_link_rate().await,
+            Self::FaultMatrix => fault_matrix::run_matrix_cell().await,
             Self::HangOfMostRequests => failure_rule::run_hang_of_most_requests().await,
             Self::HangingLargeRequests => failure_rule::run_hanging_large_requests().await,
             Self::HangingRequestedSnapshot => failure_rule::run_hanging_requested_snapshot().await,
@@ -1168,7 +1183,8 @@ impl Scenario {
             Self::SharedBlobHang => impairments::run_shared_blob_hang().await,
             Self::SharedHang => impairments::run_shared_hang().await,
             Self::UnevenCommitSizes => balancing::run_uneven_commit_sizes().await,
-            Self::LoadStep => balancing::run_load_step().await,
+            Self::LoadStep => balancing::run_load_step(128, 150).await,
+            Self::LoadStepOnFewShards => balancing::run_load_step(32, 50).await,
             Self::StarvedProcessor => capacity::run_starved_processor().await,
             Self::OverloadedProcessor => capacity::run_overloaded_processor().await,
             Self::TakeoverBesideBusyNode => capacity::run_takeover_beside_busy_node().await,
@@ -1282,9 +1298,14 @@ impl Scenario {
             Self::StarvedNodeAfterStall => degradation::run_starved_node_after_stall().await,
             Self::VerySlowNodeAfterStall => degradation::run_very_slow_node_after_stall().await,
             Self::ReturnWithIdleLog => degradation::run_return_with_idle_log().await,
-            Self::BacklogAfterStall => degradation::run_backlog_after_shared_fault(true).await,
+            Self::BacklogAfterStall => {
+                degradation::run_backlog_after_shared_fault(true, false).await
+            }
+            Self::BacklogAfterUnnoticedThrottling => {
+                degradation::run_backlog_after_shared_fault(false, true).await
+            }
             Self::BacklogAfterThrottling => {
-                degradation::run_backlog_after_shared_fault(false).await
+                degradation::run_backlog_after_shared_fault(false, false).await
             }
             Self::ReturnOnLimitedLinks => limited_links::run_return_of_slow_node().await,
             Self::DrainWithDamagedManifest => {

@@ -187,7 +187,7 @@ pub async fn run_slow_drain_with_outdated_manifest() -> Result<(), Failure> {
 }
 
 /// No snapshot completes. A node holds compressible pages, and one database's records of nearly as many
-/// bytes. After its kill, a new node must serve all databases within 5 s.
+/// bytes. After its kill, a new node must serve all databases within 5 s. Its budget has room for the pages alone.
 pub async fn run_takeover_with_uneven_backlog() -> Result<(), Failure> {
     const MAX_BACKLOG_BYTES: usize = 64 << 20;
     let mut config = ClusterConfig::new(2, 32, 1);
@@ -212,6 +212,8 @@ pub async fn run_takeover_with_uneven_backlog() -> Result<(), Failure> {
         let _late_claim =
             cluster.intercept_store(Phase::Request, delay, move |request| request.key == key);
         cluster.machines[1].kill();
+        // Claims may use about 1.5 times this.
+        cluster.machines[0].config.borrow_mut().max_backlog_bytes = MAX_BACKLOG_BYTES as u64 / 3;
         cluster.machines[0].start();
         wait_for_condition("the start", || cluster.machines[0].get_node().is_some()).await?;
         let reads = try_join_all(

@@ -1,6 +1,6 @@
 use flotilla_simulator::Scenario;
 
-use crate::{assert_seeds_pass, count_failures};
+use crate::assert_seeds_pass;
 
 #[test]
 fn fault_of_any_kind_of_request_delays_no_write_for_over_3_s() {
@@ -33,17 +33,28 @@ fn process_whose_large_downloads_hang_takes_no_shard_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hang above 2 MiB is not detected")]
 fn node_whose_largest_uploads_hang_is_drained() {
-    let failure_count = count_failures(Scenario::HangAboveProbeSize, 1, "the drain did not happen");
-    assert_eq!(failure_count, 0, "known issue: a hang above 2 MiB is not detected");
+    assert_seeds_pass(Scenario::HangAboveProbeSize, 2);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a few successes delay the replacement of a node")]
 fn hang_of_most_requests_delays_no_write_for_over_3_s() {
-    let failure_count = count_failures(Scenario::HangOfMostRequests, 6, "a write");
-    assert_eq!(failure_count, 0, "known issue: a few successes delay the replacement of a node");
+    assert_seeds_pass(Scenario::HangOfMostRequests, 6);
+}
+
+#[test]
+fn one_hanging_probe_drains_no_node() {
+    assert_seeds_pass(Scenario::OneHangingProbe, 4);
+}
+
+#[test]
+fn load_far_above_the_rate_of_equal_links_fences_no_node() {
+    assert_seeds_pass(Scenario::LoadFarAboveLinkRate, 12);
+}
+
+#[test]
+fn throttling_that_only_the_peers_notice_drains_no_node() {
+    assert_seeds_pass(Scenario::BacklogAfterUnnoticedThrottling, 2);
 }
 
 #[test]

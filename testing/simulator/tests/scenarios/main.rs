@@ -1,6 +1,7 @@
 //! A quick fixed set of seeds of every scenario.
 
 mod failure_rule;
+mod fault_matrix;
 mod history;
 mod limited_links;
 mod log_stores;
@@ -884,6 +885,7 @@ fn databases_with_large_commits_spread_over_the_nodes() {
 #[test]
 fn step_in_an_even_load_moves_no_shard() {
     assert_seeds_pass(Scenario::LoadStep, 8);
+    assert_seeds_pass(Scenario::LoadStepOnFewShards, 8);
 }
 
 #[test]

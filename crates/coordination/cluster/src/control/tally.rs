@@ -44,6 +44,16 @@ impl Tally {
         self.has_successes(ROUND_COUNT)
     }
 
+    /// Takes back one success, and returns how many remain.
+    pub fn cancel_success(&mut self) -> u32 {
+        self.success_count = self.success_count.saturating_sub(1);
+        self.success_count
+    }
+
+    pub fn has_failure(&self) -> bool {
+        self.failure_count > 0
+    }
+
     /// Returns whether this side seems to have the same fault.
     pub fn is_failing(&self) -> bool {
         self.failure_count > self.success_count + 1

@@ -6,11 +6,11 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
+use futures::{FutureExt, TryFutureExt};
 use tokio::sync::watch;
 
-use super::limits::{Method, OperationLimits};
+use super::limits::{BulkTransfer, Method, OperationLimits};
 use super::{MAX_SMALL_BYTES, Store};
 use crate::{StoreError, TrafficClass};
 
@@ -49,9 +49,9 @@ impl Store {
         let is_awaited = self.class <= TrafficClass::Awaited;
         let min_delay =
             if is_awaited { MIN_RETRY_DELAY } else { STALL_TIMEOUT * (size >> 20).max(1) as u32 };
-        let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
+        let mut attempts: VecDeque<BoxFuture<'_, Result<_, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
-        let (mut hedge_permit, start_time) = (None, self.runtime.get_monotonic_time());
+        let mut hedge_permit = None;
         loop {
             self.wait_for_spacing(limits).await;
             if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
@@ -59,14 +59,21 @@ impl Store {
                 attempts.remove(1);
             }
             let (body_sender, body_receiver) = watch::channel(0);
-            attempts.push_back(self.run_attempt(method, size, create_attempt(body_sender)).boxed());
+            let attempt = self.run_attempt(method, size, create_attempt(body_sender));
+            let start_time = self.runtime.get_monotonic_time();
+            attempts.push_back(attempt.map_ok(move |output| (output, start_time)).boxed());
             let backoff = (latency * (3 << attempt_count.min(8)) / 2).min(MAX_RETRY_DELAY);
             let mut hedge_delay = backoff.max(min_delay) + STORE_TIME_PER_BYTE * size as u32;
             // If a large transfer is slow for lack of bandwidth, each hedge makes it slower still.
             if size > MAX_SMALL_BYTES {
-                let last_operation = limits.last_bulk_operation.lock().clone();
-                hedge_delay = hedge_delay.max(3 * (last_operation.end - last_operation.start));
-                hedge_delay = (hedge_delay * (1 << hedge_count.min(8))).min(4 * STALL_TIMEOUT);
+                hedge_delay = hedge_delay.max(3 * limits.last_bulk_transfer.lock().get_duration());
+                // A client waits, so the delay grows only as far as the link's queue can explain it.
+                let max_delay = match is_awaited {
+                    true => hedge_delay.max(self.estimate_transfer_time(size)),
+                    false => Duration::MAX,
+                };
+                hedge_delay =
+                    (hedge_delay * (1 << hedge_count.min(8))).min(max_delay).min(4 * STALL_TIMEOUT);
             }
             attempt_count += 1;
             let mut result = {
@@ -104,15 +111,16 @@ impl Store {
                 }
             }
             match result {
-                Some((index, Ok(output))) => {
+                Some((index, Ok((output, start_time)))) => {
+                    let end_time = self.runtime.get_monotonic_time();
                     if index > 0 {
                         limits.refund_hedge_tokens();
                     }
                     if size > MAX_SMALL_BYTES {
-                        *limits.last_bulk_operation.lock() =
-                            start_time..self.runtime.get_monotonic_time();
+                        *limits.last_bulk_transfer.lock() =
+                            BulkTransfer { start_time, end_time, size };
                     }
-                    operation.has_succeeded = true;
+                    operation.latency = Some(end_time.saturating_sub(start_time));
                     return output;
                 }
                 Some((_, Err(_))) => {}
@@ -120,6 +128,9 @@ impl Store {
                     hedge_count += 1;
                     metrics::counter!("flotilla_store_hedges_total").increment(1);
                 }
+            }
+            if attempt_count == 1 {
+                operation.record_repeat();
             }
         }
     }
@@ -146,7 +157,7 @@ impl Store {
     }
 
     /// Waits for `delay`. A bulk transfer waits longer while others of its kind complete, since it then
-    /// shares a busy link with them, and socket buffers hide its own progress.
+    /// shares a busy link with them, and socket buffers hide its own progress. Later and much faster ones do not count.
     async fn wait_until_overdue(&self, method: Method, size: u64, delay: Duration) {
         let limits = self.shared.limits.get_limits(self.class, method);
         let first_time = self.runtime.get_monotonic_time();
@@ -157,7 +168,12 @@ impl Store {
                 return;
             }
             let elapsed_time = self.runtime.get_elapsed_time(first_time);
-            let is_overdue = limits.last_bulk_operation.lock().end <= start_time
+            let last = *limits.last_bulk_transfer.lock();
+            let is_overtaken = self.class <= TrafficClass::Awaited
+                && last.start_time > first_time
+                && elapsed_time > 3 * last.get_duration() * size.div_ceil(last.size) as u32;
+            let is_overdue = last.end_time <= start_time
+                || is_overtaken
                 || elapsed_time >= delay + STALL_TIMEOUT;
             // The next check is one `delay` later.
             let queued_time =
@@ -174,6 +190,10 @@ impl Store {
         if method != Method::Put || !self.is_backlog_awaited() {
             return Duration::ZERO;
         }
+        self.estimate_transfer_time(size)
+    }
+
+    fn estimate_transfer_time(&self, size: u64) -> Duration {
         let round_trip_count = size.div_ceil(MIN_BYTES_PER_ROUND_TRIP) as u32;
         self.get_log_latencies().recent * round_trip_count
     }

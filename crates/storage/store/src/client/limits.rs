@@ -1,6 +1,5 @@
 //! Bounds the requests in flight, each of which needs a connection, and the rate of hedges.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -33,13 +32,26 @@ pub enum Method {
     List,
 }
 
+/// The successful attempt of an operation above `MAX_SMALL_BYTES`. Earlier attempts that hung say nothing about the link.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BulkTransfer {
+    pub start_time: Duration,
+    pub end_time: Duration,
+    pub size: u64,
+}
+
+impl BulkTransfer {
+    pub fn get_duration(&self) -> Duration {
+        self.end_time.saturating_sub(self.start_time)
+    }
+}
+
 /// For one class and method.
 pub(super) struct OperationLimits {
     operations: Semaphore,
     /// For small and for large requests.
     hedged_operations: [Semaphore; 2],
-    /// When the bulk operation that ended last had begun and ended.
-    pub last_bulk_operation: Mutex<Range<Duration>>,
+    pub last_bulk_transfer: Mutex<BulkTransfer>,
     /// When the token bucket of hedges will be full again.
     refill_time: Mutex<Duration>,
     /// While the store throttles, its holder sends the next attempt.
@@ -53,7 +65,7 @@ impl Default for RequestLimits {
         let create_limits = |operation_count| OperationLimits {
             operations: Semaphore::new(operation_count),
             hedged_operations: MAX_HEDGED_OPERATIONS.map(Semaphore::new),
-            last_bulk_operation: Mutex::default(),
+            last_bulk_transfer: Mutex::default(),
             refill_time: Mutex::default(),
             spacing_lock: Default::default(),
         };

@@ -13,19 +13,32 @@ use crate::{PutCondition, TrafficClass};
 const AWAITED_TIMEOUT: Duration = Duration::from_millis(500);
 /// It is also overdue once none of its size has for this time, in which a paced one can wait for its turn.
 const SIZE_TIMEOUT: Duration = Duration::from_secs(3);
+/// It replaces `SIZE_TIMEOUT` for an operation that has been repeated. A download has had its turn, and a client may share
+/// it, so it has at most this time and `TIMEOUT_PER_BYTE`.
+const MIN_SIZE_TIMEOUT: Duration = Duration::from_secs(1);
+const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(4);
 /// No client waits for a paced operation yet, so it has this multiple of both timeouts.
 const PACED_FACTOR: u32 = 3;
 /// It fills several packets, since a path can lose only the full ones. Larger probes would congest a slow link.
 pub const MIN_PROBE_BYTES: u64 = 4 << 10;
-/// Each size class is twice the previous one, from `MIN_PROBE_BYTES` up to 2 MiB.
-const SIZE_CLASS_COUNT: usize = 10;
-pub const MAX_PROBE_BYTES: u64 = MIN_PROBE_BYTES << (SIZE_CLASS_COUNT - 1);
+/// Only an operation that has been repeated, although probes of this size succeed, gets larger ones.
+pub const MAX_PROBE_BYTES: u64 = 2 << 20;
+/// Each size class is twice the previous one, from `MIN_PROBE_BYTES` up to 16 MiB.
+const SIZE_CLASS_COUNT: usize = 13;
+/// About what one connection has in a link's queue.
+const CONNECTION_WINDOW_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Progress {
     /// The size of a probe that would show whether an overdue operation can succeed.
     pub overdue_size: Option<u64>,
+    /// The successes that show a queue, in which a probe may be waiting too.
     pub success_count: u64,
+}
+
+impl Progress {
+    /// An attempt that takes this long shows a queue. A faster one says nothing about the others, which may all hang.
+    pub const QUEUE_LATENCY: Duration = Duration::from_millis(250);
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -33,30 +46,59 @@ struct Operation {
     start_time: Duration,
     size: u64,
     timeout_factor: u32,
+    size_timeout: Duration,
+    is_repeated: bool,
 }
 
 #[derive(Default)]
 struct KindState {
     operations: Vec<Operation>,
-    /// For each size class, the time of the last success of that size or above, and their number.
-    successes: [(Duration, u64); SIZE_CLASS_COUNT],
+    /// For each size class, of that size or above.
+    successes: [Successes; SIZE_CLASS_COUNT],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Successes {
+    last_time: Duration,
+    /// Of the last probe, or attempt that has taken `Progress::QUEUE_LATENCY`. No other excuses a repeated operation.
+    last_evidence_time: Duration,
+    queued_count: u64,
 }
 
 impl KindState {
-    fn record_success(&mut self, size: u64, now: Duration) {
-        for (time, count) in &mut self.successes[..=get_size_class(size)] {
-            (*time, *count) = (now, *count + 1);
+    /// `latency` is that of the successful attempt, or `None` for a probe.
+    fn record_success(&mut self, size: u64, latency: Option<Duration>, now: Duration) {
+        let is_queued = latency >= Some(Progress::QUEUE_LATENCY);
+        for successes in &mut self.successes[..=get_size_class(size)] {
+            successes.last_time = now;
+            successes.queued_count += u64::from(is_queued);
+            if is_queued || latency.is_none() {
+                successes.last_evidence_time = now;
+            }
         }
     }
 
     fn find_overdue_size(&self, now: Duration) -> Option<u64> {
         let sizes = self.operations.iter().flat_map(|operation| {
-            let timeouts = [(MIN_PROBE_BYTES, AWAITED_TIMEOUT), (operation.size, SIZE_TIMEOUT)];
-            timeouts.into_iter().filter_map(move |(size, timeout)| {
-                let progress_time =
-                    self.successes[get_size_class(size)].0.max(operation.start_time);
-                (now >= progress_time + timeout * operation.timeout_factor).then_some(size)
-            })
+            let Operation { start_time, size, timeout_factor, size_timeout, is_repeated } =
+                *operation;
+            let timeouts = [
+                (MIN_PROBE_BYTES, AWAITED_TIMEOUT * timeout_factor),
+                (size.min(MAX_PROBE_BYTES), size_timeout),
+                (size.min(MAX_PROBE_BYTES), MIN_SIZE_TIMEOUT * timeout_factor),
+                (size, SIZE_TIMEOUT * timeout_factor),
+            ];
+            timeouts.into_iter().take(if is_repeated { 4 } else { 2 }).filter_map(
+                move |(size, timeout)| {
+                    let successes = self.successes[get_size_class(size)];
+                    let time = if is_repeated {
+                        successes.last_evidence_time
+                    } else {
+                        successes.last_time
+                    };
+                    (now >= time.max(start_time) + timeout).then_some(size)
+                },
+            )
         });
         sizes.min()
     }
@@ -67,7 +109,7 @@ fn get_size_class(size: u64) -> usize {
 }
 
 fn limit_probe_size(size: u64) -> u64 {
-    size.clamp(MIN_PROBE_BYTES, MAX_PROBE_BYTES)
+    size.clamp(MIN_PROBE_BYTES, MIN_PROBE_BYTES << (SIZE_CLASS_COUNT - 1))
 }
 
 #[derive(Default)]
@@ -77,7 +119,9 @@ impl ProgressTable {
     /// The operations that have waited during an outage get their full timeouts again.
     pub fn record_outage_end(&self, now: Duration) {
         let mut kinds = self.0.lock();
-        kinds.iter_mut().flat_map(|kind| &mut kind.2.successes).for_each(|(time, _)| *time = now);
+        for successes in kinds.iter_mut().flat_map(|kind| &mut kind.2.successes) {
+            (successes.last_time, successes.last_evidence_time) = (now, now);
+        }
     }
 
     fn update_kind<T>(
@@ -103,7 +147,21 @@ pub(super) struct OperationGuard<'a> {
     method: Method,
     key: &'a str,
     operation: Operation,
-    pub has_succeeded: bool,
+    /// Of the attempt that has succeeded.
+    pub latency: Option<Duration>,
+}
+
+impl OperationGuard<'_> {
+    /// Call it before each attempt but the first.
+    pub fn record_repeat(&mut self) {
+        self.store.shared.progress.update_kind(self.method, self.key, |kind| {
+            let mut operations = kind.operations.iter_mut();
+            if let Some(operation) = operations.find(|other| **other == self.operation) {
+                operation.is_repeated = true;
+            }
+        });
+        self.operation.is_repeated = true;
+    }
 }
 
 impl Drop for OperationGuard<'_> {
@@ -112,8 +170,9 @@ impl Drop for OperationGuard<'_> {
             if let Some(index) = kind.operations.iter().position(|other| *other == self.operation) {
                 kind.operations.swap_remove(index);
             }
-            if self.has_succeeded {
-                kind.record_success(self.operation.size, self.store.runtime.get_monotonic_time());
+            if self.latency.is_some() {
+                let now = self.store.runtime.get_monotonic_time();
+                kind.record_success(self.operation.size, self.latency, now);
             }
         });
     }
@@ -136,13 +195,16 @@ impl Store {
         key: &'a str,
         size: u64,
     ) -> OperationGuard<'a> {
-        let operation = Operation {
-            start_time: self.runtime.get_monotonic_time(),
-            size: limit_probe_size(size),
-            timeout_factor: if self.class <= TrafficClass::Awaited { 1 } else { PACED_FACTOR },
-        };
+        let (start_time, size) = (self.runtime.get_monotonic_time(), limit_probe_size(size));
+        let timeout_factor = if self.class <= TrafficClass::Awaited { 1 } else { PACED_FACTOR };
+        let mut size_timeout = SIZE_TIMEOUT * timeout_factor;
+        if method == Method::Get {
+            size_timeout = size_timeout.min(MIN_SIZE_TIMEOUT + TIMEOUT_PER_BYTE * size as u32);
+        }
+        let operation =
+            Operation { start_time, size, timeout_factor, size_timeout, is_repeated: false };
         self.shared.progress.update_kind(method, key, |kind| kind.operations.push(operation));
-        OperationGuard { store: self, method, key, operation, has_succeeded: false }
+        OperationGuard { store: self, method, key, operation, latency: None }
     }
 
     /// Returns that of the repeated operations with `method` in the directory `prefix`. It counts the successes
@@ -151,7 +213,7 @@ impl Store {
         let now = self.runtime.get_monotonic_time();
         self.shared.progress.update_kind(method, prefix, |kind| Progress {
             overdue_size: kind.find_overdue_size(now),
-            success_count: kind.successes[get_size_class(size)].1,
+            success_count: kind.successes[get_size_class(size)].queued_count,
         })
     }
 
@@ -166,9 +228,17 @@ impl Store {
         };
         let start_time = writes().flat_map(|kind| &kind.operations).map(|o| o.start_time).min();
         start_time.is_some_and(|time| {
-            let progress_time = writes().map(|kind| kind.successes[0].0).fold(time, Duration::max);
+            let progress_time =
+                writes().map(|kind| kind.successes[0].last_time).fold(time, Duration::max);
             self.runtime.get_elapsed_time(progress_time) >= SIZE_TIMEOUT
         })
+    }
+
+    /// Returns how much the operations in progress may have in a link's queue, for which a new request would wait.
+    pub fn estimate_queued_bytes(&self) -> u64 {
+        let kinds = self.shared.progress.0.lock();
+        let kinds = kinds.iter().filter(|kind| kind.0 != Method::List);
+        kinds.flat_map(|kind| &kind.2.operations).map(|o| o.size.min(CONNECTION_WINDOW_BYTES)).sum()
     }
 
     /// Makes one attempt to write `size` bytes at the new `key`, and for `Method::Get` to read them. Returns whether
@@ -187,7 +257,9 @@ impl Store {
                 || self.record_response(get_if_present(backend, key, None)).await.is_ok());
         if is_success {
             let now = self.runtime.get_monotonic_time();
-            self.shared.progress.update_kind(method, key, |kind| kind.record_success(size, now));
+            self.shared
+                .progress
+                .update_kind(method, key, |kind| kind.record_success(size, None, now));
         }
         is_success
     }
