@@ -373,6 +373,10 @@ impl Shard {
             }
         }
         let mut state = self.state.lock();
+        // A restore needs no new layer, and the version that it has replaced would stay charged until the next read.
+        let databases = state.contents.databases.values_mut();
+        previous_versions
+            .extend(databases.flat_map(|database| database.take_old_versions(durable_lsn)));
         state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
         state.contents.deletions.retain(|event| event.sequence > cut.sequence);
         state.contents.receipts.apply_cut(&cut.receipts);
