@@ -11,5 +11,4 @@
 | A twin: so it did on a stream with any temporary object | Only a temporary trigger on that table keeps the keys on | `older_orphan_fails_no_alteration_beside_temporary_objects` |
 | A twin: a parent's change from `NOCASE` to `RTRIM` repaired one orphan and created another, so the counts were equal | It compares hashes of [the violations' identities](deferred-key-identity.md), for 32 bytes of the memory limit per orphan | `alteration_that_repairs_an_orphan_creates_no_other` |
 
-**Open.** An orphan in the column still fails a change of its type or its key. It fails any alteration of a table with a temporary trigger, whose writes need their keys checked:
-`older_orphan_fails_no_alteration_of_a_table_with_a_temporary_trigger` is expected to fail.
+**Open.** An orphan in the column still fails a change of its type or its key. Temporary triggers [no longer matter](alter-column-fired-temporary-triggers.md).

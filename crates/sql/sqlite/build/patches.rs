@@ -566,4 +566,10 @@ pub const PATCHES: &[Patch] = &[
     patch("/* If there are DELETE triggers on this table and the", "seenReplace = 1;", COUNT_REPLACED_ROW),
     patch("/* Generate code to handle collisions */", "seenReplace = 1;", COUNT_REPLACED_ROW),
     patch_unique("(ix==0 && pIdx->pNext==0)", "0"),
+    // SQLITE_DBCONFIG_ENABLE_TRIGGER also turns off temporary triggers, which a change of the schema must not fire.
+    patch(
+        "Trigger *triggersReallyExist(",
+        "pList = sqlite3TriggerList(pParse, pTab);",
+        "if( (pParse->db->flags & SQLITE_EnableTrigger) || pParse->bReturning ) $0",
+    ),
 ];

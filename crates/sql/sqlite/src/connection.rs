@@ -329,7 +329,7 @@ impl Connection {
         Ok(output)
     }
 
-    /// Runs `function`, whose statements fire only temporary triggers.
+    /// Runs `function`, whose statements fire no triggers, not even temporary ones.
     pub fn run_without_triggers<T>(&self, function: impl FnOnce() -> T) -> Result<T, Error> {
         self.context.restrict_reuse(Reuse::Never);
         self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;

@@ -102,8 +102,10 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     connection.run_without_triggers(|| {
         // Rows that are older than an added column do not store it, and would take the new default.
         let rewrite = format!("UPDATE OR ABORT {table} SET {column} = {column}");
-        run_with_stored_column_check(connection, alteration, || rewrite_rows(connection, table_name, &rewrite))?;
-        // The reset of the schema reconnects each full-text table, to which a temporary trigger may have written.
+        // SQLite would count each older orphan as a new violation.
+        let rewrite_rows = || connection.run_without_foreign_keys(|| connection.query(&rewrite, &[]).map(drop))?;
+        run_with_stored_column_check(connection, alteration, rewrite_rows)?;
+        // The reset of the schema reconnects each full-text table.
         connection.flush_virtual_tables()?;
         connection.run_with_writable_schema(|| {
             connection.query(
@@ -130,7 +132,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         let has_generated_column = Lexer::new(old_sql).any(|token| token.is("AS"));
         let keeps_values = !(has_collation && has_generated_column) && get_key_definition()? == old_key_definition;
         let has_cascaded = match keeps_values {
-            true => rewrite_rows(connection, table_name, &rewrite).map(|()| false)?,
+            true => rewrite_rows().map(|()| false)?,
             false => convert_rows(connection, table_name, &conversion)?,
         };
         if Lexer::new(definition).any(|token| token.is("AUTOINCREMENT")) {
@@ -220,33 +222,9 @@ fn run_with_stored_column_check(
         None => Ok(()),
         Some(((name, _), _)) => Err(create_error(format!(
             "ALTER COLUMN would change the stored column {name}, whose expression now has another result; \
-             to accept that, first run UPDATE {table} SET {column} = {column}, and drop any temporary trigger that changes it"
+             to accept that, first run UPDATE {table} SET {column} = {column}"
         ))),
     }
-}
-
-/// Runs `update`, which assigns a column to itself. SQLite would count each older orphan as a new violation.
-fn rewrite_rows(
-    connection: &Connection,
-    table_name: ValueRef,
-    update: &str,
-) -> Result<(), SqliteError> {
-    let run_update = || connection.query(update, &[]).map(drop);
-    // A temporary trigger can change other rows.
-    match has_temporary_trigger(connection, table_name)? {
-        true => run_update(),
-        false => connection.run_without_foreign_keys(run_update)?,
-    }
-}
-
-fn has_temporary_trigger(
-    connection: &Connection,
-    table_name: ValueRef,
-) -> Result<bool, SqliteError> {
-    const FIND_TRIGGER: &str =
-        "SELECT 1 FROM temp.sqlite_master WHERE type = 'trigger' AND tbl_name = ?1 COLLATE NOCASE";
-    Ok(connection.has_temporary_state()?
-        && !connection.query(FIND_TRIGGER, &[table_name])?.is_empty())
 }
 
 /// Makes the table's row of `sqlite_sequence` at least the value of the expression `max_id`.
@@ -370,7 +348,6 @@ fn can_affect_foreign_keys(
     let names = [table, column].map(|name| ValueRef::Text(name.as_bytes()));
     Ok(Lexer::new(definition).any(|token| token.is("REFERENCES"))
         || Lexer::new(table_sql).any(|token| token.is("AS"))
-        || has_temporary_trigger(connection, names[0])?
         || !connection.query(FIND_KEY, &names)?.is_empty())
 }
 

@@ -465,10 +465,9 @@ fn older_orphan_fails_no_alteration_beside_temporary_objects() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an older orphan counts as new")]
 fn older_orphan_fails_no_alteration_of_a_table_with_a_temporary_trigger() {
     let sql = "CREATE TEMP TRIGGER audit AFTER UPDATE ON CHILD BEGIN SELECT 1; END";
-    assert!(alter_column_with_an_orphan(sql), "known issue: an older orphan counts as new");
+    assert!(alter_column_with_an_orphan(sql));
 }
 
 /// Changes a parent key from NOCASE to RTRIM, and returns whether that succeeded.

@@ -586,8 +586,7 @@ fn alter_column_keeps_the_stored_column_of_a_child() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a temporary trigger's change is refused")]
-fn alter_column_lets_a_temporary_trigger_change_a_stored_column() {
+fn alter_column_fires_no_temporary_trigger() {
     let mut client = Client::new();
     client.execute_all(&[
         "CREATE TABLE posts(title TEXT, version INT, next_version AS (version + 1) STORED)",
@@ -595,12 +594,10 @@ fn alter_column_lets_a_temporary_trigger_change_a_stored_column() {
         "CREATE TEMP TRIGGER count_updates AFTER UPDATE OF title ON posts
          BEGIN UPDATE posts SET version = version + 1; END",
     ]);
-    let response =
-        client.send_statements(&["ALTER TABLE posts ALTER title TO title TEXT NOT NULL"]);
-    assert_eq!(
-        response.results[0]["type"], "ok",
-        "known issue: a temporary trigger's change is refused"
-    );
+    client.execute("ALTER TABLE posts ALTER title TO title TEXT NOT NULL");
+    assert_eq!(client.execute("SELECT next_version FROM posts"), "2");
+    client.execute("UPDATE posts SET title = 'b'");
+    assert_eq!(client.execute("SELECT next_version FROM posts"), "3");
 }
 
 #[test]

@@ -162,10 +162,6 @@ impl Definition {
 /// It compares words, since each module has its own syntax for names.
 fn find_dependent_names(connection: &Connection, table: &str) -> Result<BTreeSet<String>, Error> {
     let mut candidates = read_definitions(connection, "1")?;
-    // The conversion fires temporary triggers, which can write any table.
-    if candidates.iter().any(|candidate| candidate.is_trigger && candidate.schema == "temp") {
-        return Ok(candidates.into_iter().map(|candidate| candidate.name).collect());
-    }
     candidates.retain(|candidate| !candidate.is_trigger);
     let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';
     let (mut names, mut pending_names) = (BTreeSet::new(), vec![table.to_owned()]);
