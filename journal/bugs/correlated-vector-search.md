@@ -12,5 +12,6 @@
 
 **Cost.** As in 0.4.1, a search whose argument is a column can become the inner loop of a filtered table.
 
-**Open.** As in 0.4.1, a search in a correlated subquery, such as `EXISTS`, runs for each outer row, even with constant arguments. Keeping its result while the arguments are equal was not tried.
-`search_with_constant_arguments_in_a_subquery_runs_once` is expected to fail.
+**A later twin.** A search in a correlated subquery, such as `EXISTS`, ran for each outer row, even with constant arguments. Its cursor stays open between those rows, so it now keeps up to 4,096 results,
+and repeats them while the arguments are equal. An `UPDATE` with such a subquery therefore sees the neighbours from before its own changes.
+`search_with_constant_arguments_in_a_subquery_runs_once` was an expected failure, and `repeated_search_has_the_rows_of_its_arguments` covers unfinished and long results.

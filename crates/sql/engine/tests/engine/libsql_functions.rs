@@ -333,7 +333,6 @@ fn search_for_a_column_runs_only_for_the_selected_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a subquery repeats an equal search")]
 fn search_with_constant_arguments_in_a_subquery_runs_once() {
     let mut client = Client::new();
     client.execute_all(&[
@@ -346,5 +345,21 @@ fn search_with_constant_arguments_in_a_subquery_runs_once() {
     let result = client.send_statements(&[query]).results.remove(0);
     assert_eq!(format_rows(&result), "195;197;199");
     let row_count = result["response"]["result"]["rows_read"].as_u64().unwrap();
-    assert!(row_count < 2000, "known issue: a subquery repeats an equal search");
+    assert!(row_count < 2000, "{row_count} rows were read");
+}
+
+/// An EXISTS leaves a search unfinished, and a long result is not kept.
+#[test]
+fn repeated_search_has_the_rows_of_its_arguments() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE documents(name TEXT PRIMARY KEY, embedding F32_BLOB(1)) WITHOUT ROWID",
+        "CREATE INDEX by_embedding ON documents(libsql_vector_idx(embedding, 'metric=l2'))",
+        "INSERT INTO documents SELECT value, vector(json_array(value)) FROM generate_series(1, 5000)",
+    ]);
+    let query = "WITH searches(target, k, skipped_count) AS (VALUES
+                     (0, 3, 0), (0, 3, 2), (0, 3, 3), (0, 3, 1), (0, 4, 3), (9000, 4, 3), (0, 5000, 4999), (0, 5000, 4500))
+                 SELECT ifnull((SELECT id FROM vector_top_k('by_embedding', json_array(target), k)
+                     WHERE CAST(id AS INTEGER) > skipped_count), '-') FROM searches";
+    assert_eq!(client.execute(query), "1;3;-;2;4;5000;5000;4501");
 }

@@ -12,6 +12,8 @@ mod hash;
 pub(crate) mod hooks;
 #[allow(unsafe_code)]
 mod query;
+#[allow(unsafe_code)]
+mod recorded_rows;
 mod series;
 #[allow(unsafe_code)]
 mod table;

@@ -27,8 +27,14 @@ pub(super) trait Rows {
     /// Moves to the next row, and returns false after the last.
     fn step(&mut self) -> CallResult<bool>;
     fn get_output(&self) -> Output;
+
+    /// Returns true if the next step yields the first row again. After false, the rows are unusable.
+    fn rewind(&mut self) -> bool {
+        false
+    }
 }
 
+#[derive(Clone, Copy)]
 pub(super) enum Output {
     Integer(i64),
     /// Valid until the next step.
@@ -45,8 +51,9 @@ struct Table {
 #[repr(C)]
 struct Cursor {
     base: ffi::sqlite3_vtab_cursor,
-    /// `None` after the last row.
+    /// `None` after an error.
     rows: Option<Box<dyn Rows>>,
+    has_row: bool,
     /// The number of the current row, from 1.
     row_number: i64,
     /// Copies, or null.
@@ -55,7 +62,7 @@ struct Cursor {
 
 impl Cursor {
     fn reset(&mut self) {
-        (self.rows, self.row_number) = (None, 0);
+        (self.rows, self.has_row) = (None, false);
         for argument in std::mem::take(&mut self.arguments) {
             // SAFETY: The value is our copy, or null.
             unsafe { ffi::sqlite3_value_free(argument) };
@@ -63,11 +70,44 @@ impl Cursor {
     }
 
     fn step(&mut self) -> CallResult<()> {
+        self.has_row = false;
         if let Some(mut rows) = self.rows.take() {
-            self.rows = rows.step()?.then_some(rows);
-            self.row_number += 1;
+            self.has_row = rows.step()?;
+            (self.rows, self.row_number) = (Some(rows), self.row_number + 1);
         }
         Ok(())
+    }
+
+    fn get_output(&self) -> Option<Output> {
+        self.rows.as_ref().filter(|_| self.has_row).map(|rows| rows.get_output())
+    }
+
+    /// Moves to the first row of `call`. It reuses the rows of an equal previous call, if the function keeps them.
+    fn start_scan(&mut self, function: &TableFunction, call: &Call) -> CallResult<()> {
+        if !(self.rows.as_mut().is_some_and(|rows| rows.rewind()) && self.has_arguments(call)?) {
+            self.reset();
+            for index in 0..call.get_argument_count() {
+                // SAFETY: The argument is valid during the call.
+                self.arguments[index] =
+                    unsafe { ffi::sqlite3_value_dup(call.get_raw_argument(index)) };
+                if self.arguments[index].is_null() {
+                    return Err(Exit::from_code(ffi::SQLITE_NOMEM));
+                }
+            }
+            self.rows = Some((function.open)(call)?);
+        }
+        self.row_number = 0;
+        self.step()
+    }
+
+    fn has_arguments(&mut self, call: &Call) -> CallResult<bool> {
+        let count = self.arguments.iter().filter(|argument| !argument.is_null()).count();
+        // SAFETY: The first `count` values are our copies.
+        let previous =
+            unsafe { Call::new(call.handle, count as c_int, self.arguments.as_mut_ptr()) };
+        (0..count).try_fold(count == call.get_argument_count(), |is_equal, index| {
+            Ok(is_equal && previous.get_value(index)? == call.get_value(index)?)
+        })
     }
 }
 
@@ -180,7 +220,8 @@ unsafe extern "C" fn open_cursor(
     output: *mut *mut ffi::sqlite3_vtab_cursor,
 ) -> c_int {
     let base = ffi::sqlite3_vtab_cursor { pVtab: table };
-    let cursor = Cursor { base, rows: None, row_number: 0, arguments: Default::default() };
+    let cursor =
+        Cursor { base, rows: None, has_row: false, row_number: 0, arguments: Default::default() };
     // SAFETY: `output` is writable.
     unsafe { output.write(Box::into_raw(Box::new(cursor)).cast()) };
     ffi::SQLITE_OK
@@ -205,18 +246,7 @@ unsafe extern "C" fn start_scan(
         let table = cursor.base.pVtab;
         let Table { handle, function, .. } = *table.cast::<Table>();
         let call = Call::new(handle, argument_count, arguments);
-        cursor.reset();
-        for index in 0..call.get_argument_count() {
-            cursor.arguments[index] = ffi::sqlite3_value_dup(call.get_raw_argument(index));
-            if cursor.arguments[index].is_null() {
-                return ffi::SQLITE_NOMEM;
-            }
-        }
-        let result = (function.open)(&call).and_then(|rows| {
-            cursor.rows = Some(rows);
-            cursor.step()
-        });
-        report_result(table, result)
+        report_result(table, cursor.start_scan(function, &call))
     }
 }
 
@@ -227,7 +257,7 @@ unsafe extern "C" fn step_cursor(cursor: *mut ffi::sqlite3_vtab_cursor) -> c_int
 
 unsafe extern "C" fn is_cursor_at_end(cursor: *mut ffi::sqlite3_vtab_cursor) -> c_int {
     // SAFETY: The cursor is ours.
-    unsafe { &*cursor.cast::<Cursor>() }.rows.is_none().into()
+    (!unsafe { &*cursor.cast::<Cursor>() }.has_row).into()
 }
 
 unsafe extern "C" fn read_column(
@@ -239,7 +269,7 @@ unsafe extern "C" fn read_column(
     unsafe {
         let cursor = &*cursor.cast::<Cursor>();
         let output = match column {
-            0 => cursor.rows.as_ref().map(|rows| rows.get_output()),
+            0 => cursor.get_output(),
             _ if cursor.arguments[column as usize - 1].is_null() => {
                 let function = (*cursor.base.pVtab.cast::<Table>()).function;
                 let index = (column as usize - 1).checked_sub(function.min_argument_count);
@@ -263,7 +293,7 @@ unsafe extern "C" fn read_rowid(cursor: *mut ffi::sqlite3_vtab_cursor, output: *
     // SAFETY: The cursor is ours, and `output` is writable.
     unsafe {
         let cursor = &*cursor.cast::<Cursor>();
-        output.write(match cursor.rows.as_ref().map(|rows| rows.get_output()) {
+        output.write(match cursor.get_output() {
             Some(Output::Integer(integer)) => integer,
             Some(Output::Raw(value)) if ffi::sqlite3_value_type(value) == ffi::SQLITE_INTEGER => {
                 ffi::sqlite3_value_int64(value)

@@ -4,6 +4,7 @@ use rusqlite::types::ValueRef;
 
 use super::super::call::{Call, CallResult, Exit};
 use super::super::query::Query;
+use super::super::recorded_rows::RecordedRows;
 use super::super::table::{Rows, TableFunction};
 use super::format::ElementType;
 use super::read_vector;
@@ -83,5 +84,5 @@ fn open_search(call: &Call) -> CallResult<Box<dyn Rows>> {
         "SELECT {key} FROM {schema}.{table} WHERE typeof({column}) <> 'null' AND ({condition})
          ORDER BY {distance_function}({column}, ?1) NULLS LAST LIMIT {row_limit}"
     );
-    Ok(Box::new(Query::prepare(call, &search, &[ValueRef::Blob(&vector.blob)])?))
+    Ok(Box::new(RecordedRows::new(Query::prepare(call, &search, &[ValueRef::Blob(&vector.blob)])?)))
 }
