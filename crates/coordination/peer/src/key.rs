@@ -15,7 +15,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub(crate) const SERVER_NAME: &str = "peer.flotilla.invalid";
 /// The TLS handshake fails unless both ends name this version (ALPN). Raise it with any change of a frame or a message.
-pub const PROTOCOL_VERSION: &str = "flotilla/6";
+pub const PROTOCOL_VERSION: &str = "flotilla/7";
 
 /// Fails if the handshake has ended without a version. It fails by itself if both ends name different ones.
 pub(crate) fn require_version(connection: &CommonState) -> io::Result<()> {
