@@ -111,7 +111,14 @@ impl Watcher {
         if let Some(confirmation) = result.and_then(|either| either.factor_first().0) {
             let state = member.detector.lock().get_state();
             let timeout = member.detector.lock().get_timeout();
-            tracing::warn!(address, ?state, confirmation, ?timeout, "a member has failed");
+            // The announcement of its own seal may not have arrived yet.
+            if member.state.lock().phase == Phase::Draining
+                && !self.directory.get_view().is_needed(&member)
+            {
+                tracing::info!(address, "a drained member has stopped");
+            } else {
+                tracing::warn!(address, ?state, confirmation, ?timeout, "a member has failed");
+            }
             self.sealer.take_over(&member).await;
         }
         member.detector.lock().is_checking = false;

@@ -6,9 +6,13 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::http::{StatusCode, Uri};
-use flotilla_store::{S3Credentials, S3Settings, StoreBackend, StoreError, create_s3_backends};
+use bytes::Bytes;
+use flotilla_store::{
+    PutCondition, PutOutcome, S3Credentials, S3Settings, StoreBackend, StoreError,
+    create_s3_backends, try_put_if,
+};
 use futures::stream;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
@@ -90,4 +94,29 @@ async fn slow_store_gets_a_bounded_number_of_handshakes() {
         handshake_count += usize::from(matches!(read.await, Ok(Ok(_))));
     }
     assert!((1..REQUEST_COUNT / 10).contains(&handshake_count), "{handshake_count} handshakes");
+}
+
+/// As MinIO's close does, this one arrives after the client could have sent its next request.
+#[tokio::test]
+async fn rejection_is_settled_although_the_store_closes_its_connection() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let backend =
+        create_backend("s3://bucket", format!("http://{}", listener.local_addr().unwrap()));
+    tokio::spawn(async move {
+        loop {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            tokio::spawn(async move {
+                let mut head = String::new();
+                while !head.ends_with("\r\n\r\n") && socket.read_line(&mut head).await? > 0 {}
+                let status =
+                    if head.starts_with("PUT") { "412 Precondition Failed" } else { "200 OK" };
+                let response =
+                    format!("HTTP/1.1 {status}\r\ncontent-length: 5\r\netag: a\r\n\r\nother");
+                socket.write_all(response.as_bytes()).await?;
+                socket.read_u8().await
+            });
+        }
+    });
+    let outcome = try_put_if(&*backend, "key", Bytes::new(), PutCondition::Absent).await.unwrap();
+    assert!(matches!(outcome, PutOutcome::Superseded(Some(object)) if object.bytes == "other"));
 }

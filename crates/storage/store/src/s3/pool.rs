@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
-use http::{Request, Response};
+use http::{Method, Request, Response};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -18,6 +18,8 @@ use crate::StoreError;
 
 /// S3 closes connections that are idle for 5 s or more, which would fail the next request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The time in which a close arrives after its response.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_IDLE_COUNT: usize = 256;
 
 #[derive(Default)]
@@ -48,10 +50,13 @@ impl ConnectionPool {
                 .await
                 .map_err(|error| describe_connection_error(&*error))?,
         };
+        let is_put = request.method() == Method::PUT;
         let response = connection.send_request(request).await.map_err(|error| {
             StoreError::Unanswered(describe_transport_error("the connection broke", &error))
         })?;
-        if connection.is_usable() {
+        if is_put && response.status().is_client_error() {
+            self.release_after_delay(connection);
+        } else if connection.is_usable() {
             self.release_connection(connection);
         } else if response.status().as_u16() < 500 {
             // S3 closes a connection after 100 requests. Unless it is replaced in advance, one request in 100 of a
@@ -101,6 +106,18 @@ impl ConnectionPool {
             }
         });
         receiver
+    }
+
+    /// MinIO closes the connection of a PUT that it has rejected, without announcing that. The read that settles the
+    /// rejection would cross the close each time.
+    fn release_after_delay(self: &Arc<Self>, mut connection: Connection) {
+        let pool = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(CLOSE_TIMEOUT).await;
+            if connection.is_usable() {
+                pool.release_connection(connection);
+            }
+        });
     }
 
     fn release_connection(&self, mut connection: Connection) {
