@@ -303,6 +303,28 @@ async fn pull_after_a_write_is_not_refused_by_the_rate_limit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pulls_inside_a_transaction_are_not_refused_by_the_rate_limit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let [_, mut replica] = create_replicas();
+    pull_and_compare(&mut replica, &client).await;
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    let tenant =
+        client.with_token(Some(&create_token(&client, "app", json!({"access": "rw"})).await));
+    let begin = json!({"requests": [{"type": "execute", "stmt": {"sql": "BEGIN"}}]});
+    let response = tenant.send_pipeline("app", &begin).await.unwrap().parse_json().unwrap();
+    for _ in 0..10 {
+        replica.pull(&tenant).await.unwrap();
+    }
+    let close = json!({"baton": response["baton"], "requests": [{"type": "close"}]});
+    tenant.send_pipeline("app", &close).await.unwrap().require_success().unwrap();
+    let mut refusal_count = 0;
+    for _ in 0..10 {
+        refusal_count += usize::from(replica.pull(&tenant).await.is_err());
+    }
+    assert!(refusal_count > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pulls_read_no_page_while_they_wait_for_the_store() {
     const PULL_COUNT: usize = 300;
     let (cluster, client) = start_cluster(configure_cluster(1)).await;

@@ -13,9 +13,9 @@ use flotilla_shard::{PageList, SyncLimits, SyncPlan, VersionPin};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::Execution;
 use super::restrictions::RateCharge;
 use super::transfers::{Content, report_lost_transfer};
+use super::{Execution, create_volume_id};
 use crate::errors::Failure;
 use crate::{
     ErrorCode, NodeError, PAGE_ENTRY_BYTES, PullOperation, PullReply, PullSummary,
@@ -170,7 +170,8 @@ impl Execution {
     }
 
     /// libSQL pulls after each write, and reports a refusal as that of the write. So its pull of any page waits for the
-    /// rate limit, which refuses further writes meanwhile.
+    /// rate limit, which refuses further writes meanwhile. A pull inside a transaction is exempt like its statements:
+    /// after a BEGIN that seems to have failed, later writes would join a transaction that never commits.
     async fn admit_pull(
         &self,
         id: DatabaseId,
@@ -178,8 +179,13 @@ impl Execution {
         charge: &RateCharge,
     ) -> Result<(), Failure> {
         let Err(refusal) = self.apply_rate_charge(charge) else { return Ok(()) };
+        let is_libsql = matches!(position, ReplicaPosition::Frames(_));
+        if is_libsql && self.executor.engine.has_open_transaction(create_volume_id(&self.shard, id))
+        {
+            return Ok(());
+        }
         let limits = SyncLimits { max_page_count: 0, max_change_count: 0 };
-        let lacks_pages = matches!(position, ReplicaPosition::Frames(_))
+        let lacks_pages = is_libsql
             && matches!(
                 self.shard.plan_sync(&self.request.database, id, position, limits),
                 Ok(SyncPlan::TooManyPages | SyncPlan::TooManyChanges)
