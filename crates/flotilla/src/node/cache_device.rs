@@ -1,15 +1,17 @@
-//! Turns a stall of the cache disk into errors, after which pages are read from the store.
+//! Turns a stall or the slowness of the cache disk into errors, after which pages are read from the store.
 
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flotilla_pages::{CacheDevice, Extent};
 use flotilla_system::suspend_job_during;
 use parking_lot::Mutex;
 use rustix::io::{ReadWriteFlags, preadv2};
+
+use super::read_latency::ReadLatency;
 
 const THREAD_COUNT: usize = 16;
 /// For each MiB or part of one. The kernel pauses a writer for up to 200 ms while it writes dirty pages.
@@ -23,12 +25,18 @@ pub struct CacheFile {
     /// The kernel serializes the writes to a file, and its waiters spin.
     write_lock: Arc<Mutex<()>>,
     threads: DiskThreads,
+    read_latency: Arc<ReadLatency>,
 }
 
 impl CacheFile {
     pub fn new(file: File) -> io::Result<Self> {
         let threads = DiskThreads::start("cache-disk")?;
-        Ok(Self { file: file.into(), write_lock: Arc::default(), threads })
+        Ok(Self {
+            file: file.into(),
+            write_lock: Arc::default(),
+            threads,
+            read_latency: Arc::default(),
+        })
     }
 }
 
@@ -36,7 +44,19 @@ impl CacheDevice for CacheFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         match read_without_blocking(&self.file, buffer, offset) {
             Ok(true) => Ok(()),
-            _ => self.threads.read_file(&self.file, buffer, offset, compute_timeout(buffer.len())),
+            _ if !self.read_latency.admit_read(Instant::now()) => {
+                Err(io::ErrorKind::TimedOut.into())
+            }
+            _ => {
+                let (file, latency) = (self.file.clone(), self.read_latency.clone());
+                let read = move |bytes: &mut [u8]| {
+                    let start_time = Instant::now();
+                    let result = file.read_at(bytes, offset);
+                    latency.record_read(start_time.elapsed());
+                    result
+                };
+                self.threads.run_read(buffer, compute_timeout(buffer.len()), read)
+            }
         }
     }
 
@@ -104,8 +124,18 @@ impl DiskThreads {
         offset: u64,
         timeout: Duration,
     ) -> io::Result<()> {
-        let (file, mut bytes) = (file.clone(), vec![0; buffer.len()]);
-        let read = move || file.read_at(&mut bytes, offset).map(|()| bytes);
+        let file = file.clone();
+        self.run_read(buffer, timeout, move |bytes| file.read_at(bytes, offset))
+    }
+
+    fn run_read(
+        &self,
+        buffer: &mut [u8],
+        timeout: Duration,
+        read: impl FnOnce(&mut [u8]) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let mut bytes = vec![0; buffer.len()];
+        let read = move || read(&mut bytes).map(|()| bytes);
         buffer.copy_from_slice(&self.run_call(timeout, read)?);
         Ok(())
     }

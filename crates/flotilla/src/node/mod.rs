@@ -7,6 +7,7 @@ mod cache_device;
 mod cache_file;
 mod log_queue;
 mod logging;
+mod read_latency;
 mod scratch_disk;
 mod secrets;
 mod supervisor;
