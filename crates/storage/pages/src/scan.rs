@@ -1,13 +1,15 @@
 //! Reads ahead of a scan in the order of its B-tree. Updates and splits scatter the leaves and overflow pages of a
 //! table over the file, so a scan that only follows the file takes a round trip for each (`journal/page-cache.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::{Arc, Weak};
 
 use flotilla_btree::{BtreePage, read_u32};
 use flotilla_runtime::Pool;
+use futures::FutureExt;
 use parking_lot::Mutex;
 
 use crate::{Page, PageStore, ReadHistory, Version};
@@ -20,6 +22,7 @@ const MIN_MISS_COUNT: usize = 3;
 const MAX_OVERFLOW_PAGE_COUNT: usize = 16;
 /// In leaves. Their blocks, and as many for overflow pages, fill half of the smallest memory for fetched blocks.
 pub(crate) const MAX_WINDOW_SIZE: usize = 128;
+const MIN_WINDOW_SIZE: usize = 4;
 /// A transaction can have several scans.
 const MAX_REQUESTED_COUNT: usize = 8 * MAX_WINDOW_SIZE;
 
@@ -58,10 +61,25 @@ struct ScanMisses {
     windows: BTreeMap<u32, (usize, usize)>,
     /// That of the last miss.
     window_size: usize,
-    requested_pages: BTreeSet<u32>,
+    /// How much smaller than `MAX_WINDOW_SIZE` a window must be to stay in the cache, which other scans share.
+    window_reduction: usize,
+    /// Each with a reference that its fetch holds.
+    requested_pages: BTreeMap<u32, Weak<()>>,
 }
 
 impl ScanMisses {
+    /// Halves the window if the missing page has been fetched ahead, and evicted before its turn. The rest of that window
+    /// is then requested again, and would otherwise take a round trip for each page.
+    fn adapt_window(&mut self, page_number: u32) {
+        let is_running = |fetch: &Weak<()>| fetch.strong_count() > 0;
+        if self.requested_pages.get(&page_number).is_none_or(is_running) {
+            self.window_reduction = self.window_reduction.saturating_sub(1);
+            return;
+        }
+        self.window_reduction = MAX_WINDOW_SIZE - (self.window_size / 2).max(MIN_WINDOW_SIZE);
+        self.requested_pages.retain(|_, fetch| is_running(fetch));
+    }
+
     /// Returns the indexes of the children to fetch after child `index` of `child_count`, nearest first.
     fn record_miss(&mut self, parent: u32, index: usize, child_count: usize) -> Vec<usize> {
         // A scan enters a parent at one of its ends, with the window that it had in the previous one.
@@ -70,8 +88,11 @@ impl ScanMisses {
             self.windows.get(&parent).copied().unwrap_or((edge_index, self.window_size));
         // Some children after the last window may be cached.
         let is_sequential = last_index.abs_diff(index) <= 2 * last_size;
-        self.window_size =
-            if is_sequential { (4 * last_size).clamp(1, MAX_WINDOW_SIZE) } else { 1 };
+        self.window_size = if is_sequential {
+            (4 * last_size).clamp(1, MAX_WINDOW_SIZE - self.window_reduction)
+        } else {
+            1
+        };
         self.windows.insert(parent, (index, self.window_size));
         match index < last_index {
             true => (0..=index).rev().take(self.window_size).collect(),
@@ -120,6 +141,7 @@ impl PageStore {
             return;
         };
         let mut misses = history.misses.lock();
+        misses.adapt_window(page_number);
         let indexes = misses.record_miss(parent, index, siblings.len());
         if misses.window_size == 1 {
             return;
@@ -131,9 +153,13 @@ impl PageStore {
         let stored = version.clone_without_changes();
         let has_overflow = history.has_overflow_read.load(Relaxed);
         for sibling in indexes.into_iter().map(|index| siblings[index]) {
-            if misses.requested_pages.insert(sibling) {
+            if let Entry::Vacant(entry) = misses.requested_pages.entry(sibling) {
+                let reference = Arc::new(());
+                entry.insert(Arc::downgrade(&reference));
                 let prefetch = self.clone().prefetch_leaf(stored.clone(), sibling, has_overflow);
-                self.store.get_runtime().spawn(Pool::Background, prefetch);
+                self.store
+                    .get_runtime()
+                    .spawn(Pool::Background, prefetch.map(|()| drop(reference)));
             }
         }
     }
@@ -188,6 +214,18 @@ impl PageStore {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn evicted_read_ahead_is_repeated_with_a_smaller_window() {
+        let running_fetch = Arc::new(());
+        let requested_pages = [(1, Arc::downgrade(&running_fetch)), (2, Weak::new())].into();
+        let mut misses = ScanMisses { window_size: 64, requested_pages, ..ScanMisses::default() };
+        misses.adapt_window(1);
+        assert_eq!(misses.record_miss(7, 0, 300).len(), MAX_WINDOW_SIZE);
+        misses.adapt_window(2);
+        assert_eq!(misses.record_miss(7, 1, 300).len(), MAX_WINDOW_SIZE / 2);
+        assert!(misses.requested_pages.keys().eq(&[1]));
+    }
 
     #[test]
     fn only_a_scan_reads_ahead_and_it_keeps_its_window_in_the_next_parent() {
