@@ -86,6 +86,6 @@ A wrong guess was that the handler made refusals expensive. The kernel and cold 
 - At four times the capacity for small commits, and at twice with immediate retries, heavy tenants time out in their own pools. For the first 15 s the goodput is then lower than it was before this change.
 - A fixed number of clients that has once overloaded a node keeps it so, while they ask for more than it serves.
 - A forwarded request, one with a key and one on a WebSocket get the slower refusal. A node does not refuse on behalf of an overloaded owner.
-- Catalog reads and the first load of a database precede admission, and do not count as page waits.
+- Catalog reads precede admission, and do not count as page waits.
 - Health checks and new connections still wait behind a flood of connections.
 - The bound on page waits was only tested in a model: on one or two cores, the processor or a database's 128 fetches were the limit first.

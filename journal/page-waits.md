@@ -49,7 +49,7 @@ A write that missed held the write lock and a thread. The writes behind it made 
 
 - A volume error used to close the connection, which would parse the schema for each miss. A connection now survives a miss inside a step, unless it has a virtual table or an earlier commit of the request.
 - A request discards at most 16 runs and 10 ms, so a scan stays linear. Its runs share their read history, and so its read-ahead.
-- The fetch counts toward the statement timeout, as before. A resumed request goes first in its queue, and is not shed.
+- Up to 500 ms of the fetch count toward the statement timeout. A resumed request goes first in its queue, and is not shed.
 - A database's 129th miss waits in a queue without the lock. Waiting under the lock would have delayed the 128 that return.
 - The later requests of a transaction cannot run again, and still wait under the lock.
 

@@ -6,10 +6,12 @@ use flotilla_engine::{
     SqlRequest, StreamEffect, VolumeError, continues_transaction,
 };
 use flotilla_format::{DatabaseId, DatabaseMetadata, Receipt};
-use flotilla_pages::PageError;
+use flotilla_pages::{LoadGuard, PageError};
 use flotilla_runtime::CancellationToken;
 use flotilla_runtime::mutation::{Mutation, is_mutated, observe_commit};
-use flotilla_shard::{Commit, CommitTicket, LargeCommitError, RequestGuard, ShardError};
+use flotilla_shard::{
+    Commit, CommitTicket, DatabaseView, LargeCommitError, RequestGuard, ShardError,
+};
 use futures::future::try_join;
 use tokio::sync::oneshot;
 
@@ -107,9 +109,13 @@ impl Execution {
             body: std::mem::take(&mut self.request.body),
             abandonment,
         };
-        let load = executor.context.page_store.load_initial_blocks(&database.version);
-        let load = self.page_waits.measure_read(&executor.runtime, "initial_load", load);
-        let load_guard = self.wait_unless_abandoned(load).await?;
+        // An open transaction may hold the write lock, and has probably read the first pages.
+        let load_guard = match executor.context.page_store.needs_initial_load(&database.version)
+            && !continues_transaction(&request.body)
+        {
+            true => Box::pin(self.wait_for_initial_load(&database, &request.body)).await?,
+            false => None,
+        };
         let volume = ShardVolume::new(self, database, rate_charge);
         let receipt_key = self.receipt.as_ref().map(|receipt| receipt.key.clone());
         let (committer, mut commit_receiver) = self.create_committer(database_id);
@@ -157,6 +163,22 @@ impl Execution {
         self.shard.free_old_versions(&self.request.database, database_id);
         self.record_commit_phases(lsn, body_bytes, start_time..end_time);
         self.create_reply(outcome).await
+    }
+
+    /// Waits for the first pages of a cold database, unless too many requests already wait for pages.
+    async fn wait_for_initial_load(
+        &mut self,
+        database: &DatabaseView,
+        body: &[u8],
+    ) -> Result<Option<LoadGuard>, Failure> {
+        let (executor, id) = (self.executor.clone(), database.metadata.id);
+        let _wait = match executor.engine.begin_load_wait(create_volume_id(&self.shard, id), body) {
+            Ok(wait) => wait,
+            Err(error) => return Err(self.convert_error(error).await),
+        };
+        let load = executor.context.page_store.load_initial_blocks(&database.version);
+        let load = self.page_waits.measure_read(&executor.runtime, "initial_load", load);
+        self.wait_unless_abandoned(load).await
     }
 
     /// Returns the reply to a request that has committed nothing, once it may be sent.

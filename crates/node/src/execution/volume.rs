@@ -4,7 +4,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use flotilla_engine::{Engine, Page, PageFetch, Snapshot, Volume, VolumeError, VolumeId, Work};
+use flotilla_engine::{
+    Engine, MAX_COUNTED_FETCH_TIME, Page, PageFetch, Snapshot, Volume, VolumeError, VolumeId, Work,
+};
 use flotilla_format::{DatabaseId, DatabaseName, ReceiptKey, Restrictions};
 use flotilla_log::ConfirmationTicket;
 use flotilla_pages::{PageError, Version};
@@ -218,20 +220,22 @@ impl ShardSnapshot {
         let create_fetch = || {
             let (snapshot, version) = (self.clone_without_pin(), version.clone_without_changes());
             let (runtime, siblings) = (runtime.clone(), siblings.clone());
-            // It outlasts a caller that leaves, so that a repetition finds the page.
+            // The download itself outlasts a caller that leaves, so that a repetition finds the page.
             let read = async move {
                 snapshot.read_from_store(&version, page_number, &siblings).await.map(drop)
             };
-            async move { runtime.run_on(Pool::Background, read).await }.boxed()
+            async move { runtime.run_until_dropped(Pool::Background, read).await }.boxed()
         };
         if self.page_waits.defer_fetch(runtime.get_monotonic_time(), create_fetch) {
             return Err(VolumeError::Deferred);
         }
         let volume_id = create_volume_id(&self.shard, version.database_id);
         let _page_wait = self.engine.upgrade().and_then(|engine| engine.begin_page_wait(volume_id));
-        runtime
-            .block_on(self.read_from_store(version, page_number, &siblings))
-            .ok_or(VolumeError::Closed)?
+        let start_time = runtime.get_monotonic_time();
+        let result = runtime.block_on(self.read_from_store(version, page_number, &siblings));
+        let fetch_time = runtime.get_elapsed_time(start_time);
+        runtime.add_job_waiting_time(fetch_time.saturating_sub(MAX_COUNTED_FETCH_TIME));
+        result.ok_or(VolumeError::Closed)?
     }
 
     fn clone_without_pin(&self) -> Self {

@@ -77,7 +77,10 @@ pub trait Platform: Send + Sync + 'static {
         false
     }
 
-    /// Returns the total time for which `yield_blocking` has suspended the calling job.
+    /// Records that the calling job has waited for `duration`, through no work of its own.
+    fn add_job_waiting_time(&self, _duration: Duration) {}
+
+    /// Returns the sum of those durations, and of the times for which `yield_blocking` has suspended the calling job.
     fn get_job_waiting_time(&self) -> Duration {
         Duration::ZERO
     }

@@ -87,6 +87,10 @@ impl Platform for SystemPlatform {
         foreground::is_job_interrupted()
     }
 
+    fn add_job_waiting_time(&self, duration: Duration) {
+        foreground::add_job_waiting_time(duration);
+    }
+
     fn get_job_waiting_time(&self) -> Duration {
         foreground::get_job_waiting_time()
     }

@@ -55,5 +55,6 @@ pub use request::{
 };
 pub use session_url::{SESSION_SEGMENT, SessionState};
 pub use sql::prepares_later_statements;
+pub use suspension::MAX_COUNTED_FETCH_TIME;
 pub use volume::{Committer, PageFetch, Volume, VolumeId};
 pub use work::Work;

@@ -20,6 +20,8 @@ const MAX_SUSPENSION_COUNT: usize = 16;
 const MAX_DISCARDED_TIME: Duration = Duration::from_millis(10);
 /// So does one that has waited this long to run again, since each miss could cost it another whole transaction.
 const MAX_REACQUISITION_TIME: Duration = Duration::from_millis(50);
+/// The rest of a longer fetch is a stall of the store, and does not count toward the statement timeout.
+pub const MAX_COUNTED_FETCH_TIME: Duration = Duration::from_millis(500);
 /// Stands for the statement that has missed.
 const STATEMENT_TEXT: &str = "(a request waits for a page)";
 
@@ -63,6 +65,9 @@ impl Engine {
         deadline: Duration,
     ) -> Result<bool, SqlError> {
         let AdmittedJob { database, job, suspensions, .. } = request;
+        if suspensions.count == 1 && !stream.has_open_transaction() {
+            self.resources.check_miss(&database.usage)?;
+        }
         let (volume, token) = (&*job.volume, CancellationToken::new());
         let supervision = self.interrupt_abandoned_job(stream, volume, abandonment, &token);
         let had_write_lock = stream.write_lock.take().is_some();
@@ -92,7 +97,8 @@ impl Engine {
             drop((page_wait, fetch_permit));
             result.ok_or(VolumeError::Closed)??;
             let fetch_end_time = runtime.get_monotonic_time();
-            suspensions.fetch_time += fetch_end_time.saturating_sub(start_time);
+            suspensions.fetch_time +=
+                fetch_end_time.saturating_sub(start_time).min(MAX_COUNTED_FETCH_TIME);
             if had_write_lock {
                 let permit = writer_queue.reacquire_permit();
                 let permit = database.wait_until(deadline, "the write lock", permit).await??;

@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use crate::blocks::{BLOCK_BYTES, Block};
 use crate::{Layer, PageError, PageStore};
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The transfer of a request for this many blocks takes about a third of a store round trip.
 pub(crate) const MAX_BLOCKS_PER_REQUEST: usize = 8;
 /// A third of the store client's limit, so that the hanging downloads of one database leave it to the others.

@@ -89,9 +89,41 @@ pub(crate) fn count_layer_bytes(layers: &[Arc<Layer>]) -> usize {
     layers.iter().map(|layer| layer.reference.length as usize).sum()
 }
 
+fn is_small(layers: &[Arc<Layer>]) -> bool {
+    count_layer_bytes(layers) <= WHOLE_FETCH_BYTES
+}
+
+/// Returns that of the database, unless it has been loaded from `layer` on since its last eviction.
+fn find_new_eviction_count(layer: &Layer) -> Option<u32> {
+    let count = layer.group.eviction_count.load(Ordering::Relaxed);
+    (count != layer.loaded_eviction_count.load(Ordering::Relaxed)).then_some(count)
+}
+
 impl PageStore {
-    /// Counts a request, and waits for the fetch of a cold database: all of a small one, or the first pages of a large
-    /// one. Drop the result once the request has run.
+    /// Counts a request, and returns whether it should await `load_initial_blocks`.
+    pub fn needs_initial_load(self: &Arc<Self>, version: &VersionSummary) -> bool {
+        let Some(layer) = version.layers.first() else { return false };
+        layer.group.record_request(self.get_time());
+        self.disk_cache.standby_factor.record_request();
+        let Some(eviction_count) = find_new_eviction_count(layer) else { return false };
+        let layers = get_region_layers(&version.layers, 0);
+        if !self.list_initial_blocks(layers).is_empty() {
+            if is_small(layers) || !self.has_first_page(layers) {
+                return true;
+            }
+            // Memory may have all that it needs, so it must not wait for the store, or behind other loads.
+            self.disk_cache.standby_factor.record_miss();
+            if !self.store.is_takeover_window_full() {
+                self.record_miss(version, TransactionMisses::default());
+            }
+            self.fetch_indexes(layers);
+        }
+        layer.loaded_eviction_count.store(eviction_count, Ordering::Relaxed);
+        false
+    }
+
+    /// Waits for the fetch of a cold database: all of a small one, or the first pages of a large one. Drop the result
+    /// once the request has run.
     ///
     /// A request waits here as a task. Inside SQLite it would block a thread, and the first requests
     /// after a takeover would start one for each database.
@@ -100,35 +132,36 @@ impl PageStore {
         version: &VersionSummary,
     ) -> Option<LoadGuard> {
         let layer = version.layers.first()?;
-        layer.group.record_request(self.get_time());
-        self.disk_cache.standby_factor.record_request();
-        let find_new_count = || {
-            let count = layer.group.eviction_count.load(Ordering::Relaxed);
-            (count != layer.loaded_eviction_count.load(Ordering::Relaxed)).then_some(count)
-        };
-        find_new_count()?;
         let _lock = layer.load_lock.lock().await;
-        let eviction_count = find_new_count()?;
-        let guard = Box::pin(self.fetch_initial_blocks(version)).await;
+        let eviction_count = find_new_eviction_count(layer)?;
+        let guard = self.fetch_initial_blocks(version).await;
         layer.loaded_eviction_count.store(eviction_count, Ordering::Relaxed);
         guard
     }
 
-    async fn fetch_initial_blocks(self: &Arc<Self>, version: &VersionSummary) -> Option<LoadGuard> {
-        let layers = get_region_layers(&version.layers, 0);
-        // Each snapshot causes a call, so those of a large database check only the blocks with its indexes.
-        let is_small = count_layer_bytes(layers) <= WHOLE_FETCH_BYTES;
+    /// Each snapshot causes a call, so those of a large database check only the blocks with its indexes.
+    fn list_initial_blocks(&self, layers: &[Arc<Layer>]) -> Vec<Block> {
         let first_blocks = layers.iter().map(|layer| Block { layer: layer.clone(), index: 0 });
-        let mut blocks = match is_small {
+        match is_small(layers) {
             true => self.remove_cached_blocks(list_blocks(layers)),
             false => self.remove_cached_blocks(first_blocks),
-        };
+        }
+    }
+
+    fn has_first_page(&self, layers: &[Arc<Layer>]) -> bool {
+        let database_id = layers.first().and_then(|layer| layer.group.database_id);
+        database_id.is_some_and(|id| self.pages.has_first_page(id))
+    }
+
+    async fn fetch_initial_blocks(self: &Arc<Self>, version: &VersionSummary) -> Option<LoadGuard> {
+        let layers = get_region_layers(&version.layers, 0);
+        let mut blocks = self.list_initial_blocks(layers);
         if blocks.is_empty() {
             return None;
         }
         self.disk_cache.standby_factor.record_miss();
         let size: usize = blocks.iter().map(Block::get_length).sum();
-        let is_whole = || is_small && size <= self.get_whole_fetch_bytes();
+        let is_whole = || is_small(layers) && size <= self.get_whole_fetch_bytes();
         let min_count =
             MAX_LOADING_BLOCKS / MAX_LOAD_COUNTS[usize::from(self.store.is_takeover_window_full())];
         let permit_count =
@@ -141,8 +174,7 @@ impl PageStore {
             blocks.clear();
         } else {
             // With the structural pages in memory, this round trip would precede that of the request's leaf.
-            let is_needed = (layers.first().and_then(|layer| layer.group.database_id))
-                .is_none_or(|id| !self.pages.has_first_page(id));
+            let is_needed = !self.has_first_page(layers);
             blocks.retain(|block| {
                 is_needed && block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0])
             });

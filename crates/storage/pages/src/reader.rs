@@ -11,6 +11,7 @@ use futures::FutureExt;
 
 use crate::blocks::{BLOCK_BYTES, Block, get_block_count};
 use crate::decoded_pages::is_structural_page;
+use crate::fetches::FETCH_TIMEOUT;
 use crate::layer::list_page_layers;
 use crate::version::PageContent;
 use crate::{Layer, Page, PageError, PageStore, ReadHistory, Version};
@@ -145,7 +146,7 @@ impl PageStore {
         })
     }
 
-    /// Starts to fetch the indexes of `layers` that are not cached, and returns their completions.
+    /// Starts to fetch the indexes of `layers` that are neither cached nor being fetched, and returns their completions.
     pub(crate) fn fetch_indexes<'a, I: IntoIterator<Item = &'a Arc<Layer>>>(
         self: &Arc<Self>,
         layers: I,
@@ -153,6 +154,7 @@ impl PageStore {
         let is_missing = |layer: &&Arc<Layer>| {
             !self.indexes.contains_key(&layer.get_position())
                 && !self.is_block_cached(&Block { layer: (*layer).clone(), index: 0 })
+                && layer.index_lock.try_lock().is_ok()
         };
         let start_fetch = |layer: &Arc<Layer>| {
             let (page_store, layer) = (self.clone(), layer.clone());
@@ -168,7 +170,10 @@ impl PageStore {
         self: &Arc<Self>,
         layer: &Arc<Layer>,
     ) -> Result<Arc<LayerIndex>, PageError> {
-        let _guard = layer.index_lock.lock().await;
+        // In an outage, each holder keeps the lock for a whole timeout.
+        let lock =
+            self.store.get_runtime().run_with_timeout(FETCH_TIMEOUT, layer.index_lock.lock());
+        let _guard = lock.await.ok_or(PageError::Timeout(FETCH_TIMEOUT))?;
         if let Some(index) = self.read_cached_index(layer) {
             return Ok(index);
         }

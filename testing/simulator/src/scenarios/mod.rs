@@ -367,6 +367,8 @@ pub enum Scenario {
     StalledSegment,
     /// A cold database is read while replays fill the link.
     MissesBesideReplays,
+    /// A cold database is read while the store hangs.
+    MissesInOutage,
     /// Listings and deletions never complete.
     StalledListings,
     /// A distant tool reads the log of a busy node.
@@ -1038,6 +1040,7 @@ impl Scenario {
             Self::DroppedRetentionGuard => retention::run_dropped_retention_guard().await,
             Self::StalledSegment => retention::run_stalled_segment().await,
             Self::MissesBesideReplays => page_fetches::run_misses_beside_replays().await,
+            Self::MissesInOutage => page_fetches::run_misses_in_an_outage().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
             Self::DrainBesideOpenTransactions => {

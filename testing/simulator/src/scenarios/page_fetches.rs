@@ -71,3 +71,24 @@ pub async fn run_misses_beside_replays() -> Result<(), Failure> {
         format!("two pages have cost {byte_count} bytes")
     })
 }
+
+/// While the store hangs, reads of a layer without its index must end together, and not one in each timeout.
+pub async fn run_misses_in_an_outage() -> Result<(), Failure> {
+    let cluster = Cluster::new(ClusterConfig::new(1, 1, 1));
+    let _hang = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+        request.is_request_for(Method::Get, "layers/")
+    });
+    let script = async |store: Store| {
+        let config = CacheConfig { memory_bytes: 64 << 20, disk_bytes: 0 };
+        let page_store = PageStore::new(store.clone(), Arc::new(NoCacheDevice), config);
+        let version = write_version(&store, &PackSet::new(ShardId(0), page_store.clone())).await;
+        let start_time = store.get_runtime().get_monotonic_time();
+        let read_page = async |_| page_store.read_page(&version, 1, &ReadHistory::default()).await;
+        let results = join_all((0..10).map(read_page)).await;
+        (results.iter().all(Result::is_err), store.get_runtime().get_elapsed_time(start_time))
+    };
+    let (have_all_failed, duration) = cluster.run_store_tool(script).await;
+    require(have_all_failed && duration < Duration::from_secs(65), || {
+        format!("the last read has ended after {duration:?}; all failed: {have_all_failed}")
+    })
+}

@@ -361,6 +361,11 @@ fn granted_records_are_retained_until_an_explicit_release() {
 }
 
 #[test]
+fn misses_in_an_outage_do_not_accumulate() {
+    assert_seeds_pass(Scenario::MissesInOutage, 1);
+}
+
+#[test]
 fn cache_miss_beside_replays_downloads_only_its_page() {
     assert_seeds_pass(Scenario::MissesBesideReplays, 3);
 }

@@ -27,8 +27,8 @@ pub use run_queue::JobPriority;
 use run_queue::{NO_SLOT, Work};
 use scheduler::Scheduler;
 pub use worker::{
-    block_on, get_job_waiting_time, is_job_interrupted, set_job_interruption, suspend_job_during,
-    yield_job,
+    add_job_waiting_time, block_on, get_job_waiting_time, is_job_interrupted, set_job_interruption,
+    suspend_job_during, yield_job,
 };
 
 pub struct ForegroundPool(Arc<Scheduler>);

@@ -90,6 +90,10 @@ pub fn yield_job() {
     }
 }
 
+pub fn add_job_waiting_time(duration: Duration) {
+    call_in_job(|_, job| JobState { waiting_time: job.waiting_time + duration, ..job });
+}
+
 pub fn get_job_waiting_time() -> Duration {
     WORKER.with(|cell| cell.get()?.job.get()).unwrap_or_default().waiting_time
 }
@@ -127,7 +131,7 @@ fn release_memory_under_pressure() {
     }
 }
 
-fn call_in_job(function: fn(&Worker, JobState) -> JobState) {
+fn call_in_job(function: impl FnOnce(&Worker, JobState) -> JobState) {
     WORKER.with(|cell| {
         if let Some(worker) = cell.get() {
             worker.job.set(worker.job.get().map(|job| function(worker, job)));

@@ -47,9 +47,21 @@ impl Engine {
         for queue in [&database.writer_queue, &database.reader_queue, &database.fetch_queue] {
             queue.set_warm_up_end_time(database.creation_time + WARM_UP_TIME);
         }
+        Some(self.count_page_wait(&database))
+    }
+
+    /// Like `begin_page_wait`, for the request `body` before its execution. It fails if too many wait for pages.
+    pub fn begin_load_wait(&self, id: VolumeId, body: &[u8]) -> Result<PageWait, SqlError> {
+        let database = self.get_database(id);
+        if !may_have_baton(body) {
+            self.resources.check_miss(&database.usage)?;
+        }
+        Ok(self.count_page_wait(&database))
+    }
+
+    fn count_page_wait(&self, database: &Database) -> PageWait {
         database.usage.add_count(ResourceKind::Pages, 1.0, self.runtime.get_monotonic_time());
-        let wait = self.resources.begin_wait(ResourceKind::Pages, &database.usage);
-        Some(PageWait { _wait: wait })
+        PageWait { _wait: self.resources.begin_wait(ResourceKind::Pages, &database.usage) }
     }
 
     /// Call it when a request's job is submitted, and drop the result when that starts.

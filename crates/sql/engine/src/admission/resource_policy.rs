@@ -205,7 +205,10 @@ impl ResourcePolicy {
         let (min_wait_s, max_wait_s) = TARGET_WAITS_S.into_inner();
         self.target_wait_s =
             (self.target_wait_s * if has_slack { 1.2 } else { 0.9 }).clamp(min_wait_s, max_wait_s);
-        self.detect_overload(excess_wait_s, get_backlog(), now);
+        // At a low rate, some samples have no result. Those neither prove nor end a growth.
+        if sample.ended_count > 0 || self.waiter_count == 0 {
+            self.detect_overload(excess_wait_s, get_backlog(), now);
+        }
     }
 
     /// Returns 0 if no wait has ended, as in an outage of the store.

@@ -125,14 +125,26 @@ impl NodeResources {
         if !self.is_overloaded() {
             return Ok(());
         }
-        let now = self.runtime.get_monotonic_time();
-        let [job_count, fetch_count] = usage.0.lock().each_ref().map(|usage| usage.get_count(now));
-        // A database without recent jobs probably needs a fetch.
-        let counts = [job_count + 1.0, fetch_count + 1.0 / (job_count + 1.0)];
-        for (kind, count) in KINDS.into_iter().zip(counts) {
-            if self.is_resource_overloaded(kind)
-                && self.update_policy(kind, now, |policy| policy.decide_refusal(count))
-            {
+        self.check_resource(ResourceKind::Processor, usage, 1.0)?;
+        // Most requests need no fetch, so only the database's recent ones can predict it.
+        self.check_resource(ResourceKind::Pages, usage, 0.0)
+    }
+
+    /// Like `check_arrival`, for a request that has turned out to need a fetch.
+    pub fn check_miss(&self, usage: &DatabaseUsage) -> Result<(), SqlError> {
+        self.check_resource(ResourceKind::Pages, usage, 1.0)
+    }
+
+    fn check_resource(
+        &self,
+        kind: ResourceKind,
+        usage: &DatabaseUsage,
+        added_count: f64,
+    ) -> Result<(), SqlError> {
+        if self.is_resource_overloaded(kind) {
+            let now = self.runtime.get_monotonic_time();
+            let count = usage.0.lock()[kind as usize].get_count(now) + added_count;
+            if self.update_policy(kind, now, |policy| policy.decide_refusal(count)) {
                 usage.add_count(kind, REFUSAL_USAGE, now);
                 return Err(SqlError::refuse(ErrorCode::Overloaded, NODE_OVERLOAD_MESSAGE));
             }

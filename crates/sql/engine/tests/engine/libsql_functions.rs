@@ -357,9 +357,9 @@ fn repeated_search_has_the_rows_of_its_arguments() {
         "CREATE INDEX by_embedding ON documents(libsql_vector_idx(embedding, 'metric=l2'))",
         "INSERT INTO documents SELECT value, vector(json_array(value)) FROM generate_series(1, 5000)",
     ]);
-    let query = "WITH searches(target, k, skipped_count) AS (VALUES
+    let query = "WITH searches(target, row_count, skipped_count) AS (VALUES
                      (0, 3, 0), (0, 3, 2), (0, 3, 3), (0, 3, 1), (0, 4, 3), (9000, 4, 3), (0, 5000, 4999), (0, 5000, 4500))
-                 SELECT ifnull((SELECT id FROM vector_top_k('by_embedding', json_array(target), k)
+                 SELECT ifnull((SELECT id FROM vector_top_k('by_embedding', json_array(target), row_count)
                      WHERE CAST(id AS INTEGER) > skipped_count), '-') FROM searches";
     assert_eq!(client.execute(query), "1;3;-;2;4;5000;5000;4501");
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use flotilla_engine::{Endpoint, EngineConfig, SqlError, Volume, VolumeError};
+use flotilla_engine::{
+    Endpoint, EngineConfig, MAX_COUNTED_FETCH_TIME, SqlError, Volume, VolumeError,
+};
 use futures::future::BoxFuture;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -140,6 +142,7 @@ fn cursors_that_hold_all_threads_do_not_deadlock_with_suspended_reads() {
         (0..cursor_count).map(|_| sender.start_body(Endpoint::Cursor, body.clone())),
     );
     wait_until(|| cache.miss_count.load(Relaxed) == 128 + cursor_count);
+    assert_eq!(client.open_stream().execute(COUNT), "0");
     cache.is_store_paused.send_replace(false);
     wait_until(|| cache.deferred_count.load(Relaxed) == 128 + cursor_count);
     reads.into_iter().for_each(|read| assert_eq!(format_results(wait_for(read)), ["0"]));
@@ -179,9 +182,12 @@ fn write_that_has_waited_for_another_transaction_keeps_the_lock_at_its_next_miss
 
 #[test]
 fn suspension_counts_toward_the_statement_timeout_and_can_be_cancelled() {
-    let timeout = EngineConfig::default().statement_timeout;
+    let timeout = MAX_COUNTED_FETCH_TIME;
     for expected_code in ["STATEMENT_TIMEOUT", "STATEMENT_CANCELLED"] {
-        let (client, cache) = create_cold_client(EngineConfig::default());
+        let (client, cache) = create_cold_client(EngineConfig {
+            statement_timeout: timeout,
+            ..EngineConfig::default()
+        });
         let write = start_suspended_request(&client, &[COLD_UPDATE]);
         if expected_code == "STATEMENT_TIMEOUT" {
             client.platform.advance_clock(timeout);

@@ -87,6 +87,13 @@ fn overload_keeps_the_resource_busy_with_short_waits() {
 }
 
 #[test]
+fn overload_is_found_although_some_samples_have_no_result() {
+    let get_capacity = |time_ms| if time_ms % 500 < 200 { 0 } else { 5 };
+    let outcome = simulate_resource(Model { count_arrivals: |_, _| 10, get_capacity, ..PAGES });
+    assert!((2000..3500).contains(&outcome.refusal_times_ms[0]));
+}
+
+#[test]
 fn bursts_fixed_clients_and_outages_are_not_refused() {
     for model in [
         Model { count_arrivals: |time_ms, _| if time_ms < 1500 { 20 } else { 4 }, ..PROCESSOR },
