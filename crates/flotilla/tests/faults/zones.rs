@@ -300,22 +300,33 @@ async fn previous_log_stores_can_be_removed_once_a_node_reports_it() -> Result<(
     let mut config = configure_zones(2).with_node_flag("--snapshot-period", "2s");
     config.node_flags.push("--change-log-stores".to_owned());
     let mut fixture = Fixture::start(config).await?;
-    let (cluster, previous_stores) = (&fixture.cluster, fixture.cluster.get_log_stores());
-    for zone in 0..ZONE_COUNT {
-        cluster.replace_log_store(zone).await?;
+    let cluster = &fixture.cluster;
+    let count_reports = || {
+        let count_lines =
+            |node: &Arc<Node>| node.read_log().matches("are no longer needed").count();
+        cluster.get_nodes().iter().map(count_lines).sum::<usize>()
+    };
+    // The second change finds the first one's stores gone.
+    for _ in 0..2 {
+        let previous_stores = cluster.get_log_stores();
+        for zone in 0..ZONE_COUNT {
+            cluster.replace_log_store(zone).await?;
+        }
+        let mut report_count = 0;
+        for node in cluster.get_nodes() {
+            // No report comes while this node has the previous stores.
+            report_count = count_reports();
+            ensure!(node.terminate().await?.success());
+            node.start(CacheState::Kept).await?;
+            node.wait_until_healthy().await?;
+        }
+        wait_until("a node reports that the change is complete", || async {
+            ensure!(count_reports() > report_count, "none has");
+            Ok(())
+        })
+        .await?;
+        previous_stores.iter().for_each(|store| store.process.kill());
     }
-    for node in cluster.get_nodes() {
-        ensure!(node.terminate().await?.success());
-        node.start(CacheState::Kept).await?;
-        node.wait_until_healthy().await?;
-    }
-    wait_until("a node reports that the change is complete", || async {
-        let has_report = |node: &Arc<Node>| node.read_log().contains("are no longer needed");
-        ensure!(cluster.get_nodes().iter().any(has_report), "none has");
-        Ok(())
-    })
-    .await?;
-    previous_stores.iter().for_each(|store| store.process.kill());
     cluster.get_node(0).kill();
     fixture.wait_for_takeover(&[fixture.cluster.get_node(1)]).await?;
     fixture.verify().await.map(drop)
