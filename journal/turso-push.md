@@ -62,3 +62,16 @@ The progress table is in the database's pages, so a restore set it back.
 | **The owner runs the SQL on the uploaded pages, under the write lock** | The changed pages join the restore's one commit |
 
 If either state is damaged, the restore goes on without the rows and logs a warning, since it is the remedy for damage.
+
+## Recoveries
+
+`flotilla restore --timestamp` already replays each shard twice, since the earlier state takes the later revocations. It now also runs the restore's SQL on each database whose two states differ.
+For a database that was deleted in between, the later state is the one before its last deletion. An unreadable state is reported as damage, and the database is recovered without the rows.
+
+| Option | Result |
+|---|---|
+| The first owner copies the rows | It would need the archive, and a push could come first |
+| Examine only databases with a sync generation | A replica can push before it has pulled |
+| **The command runs the engine on the archive's pages** | The changed pages join the shard's new pack. Idle databases cost nothing |
+
+Without `--timestamp` nothing is copied, so replicas push again what the archive lacks. That also holds for a wrong push that never reached the archive. `export` and `list` show the earlier state unchanged.

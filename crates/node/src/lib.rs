@@ -34,6 +34,7 @@ pub use backup::{Backup, BackupOptions, open_backup};
 pub use bootstrap::{StartError, describe_newer_object, find_newer_object, open_cluster};
 pub use cluster_secret::{NodeKeys, unlock_cluster};
 pub use config::NodeConfig;
+pub use execution::RecoveryEngine;
 pub use flotilla_engine::ErrorCode;
 pub use listing::{DatabasePage, ListQuery};
 pub use log_buckets::{

@@ -553,3 +553,49 @@ async fn node_that_starts_without_a_response_uses_its_own_endpoint_unless_that_i
     restart_during_outage().await;
     own.wait_until_complete().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn earlier_state_keeps_the_progress_of_turso_replicas() {
+    const CREATE_TABLE: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id (client_id TEXT PRIMARY KEY, pull_gen INTEGER, change_id INTEGER)";
+    let record_pushes = |change_id: u32| {
+        format!(
+            "REPLACE INTO turso_sync_last_change_id SELECT value, 0, {change_id} FROM generate_series(1, {change_id} * 500)"
+        )
+    };
+    let archive = Archive::start().await;
+    let source = Harness::new(Cluster::start(archive.configure_cluster(1)).await.unwrap());
+    let client = source.cluster.get_client(0);
+    let pushed_names = ["pushed", "first-push", "deleted", "undeleted", "replaced"];
+    for name in pushed_names.into_iter().chain(["written"]) {
+        create_items(&source, name, 3).await;
+        if name != "first-push" {
+            client.execute_sql(name, &[CREATE_TABLE, &record_pushes(1)]).await.unwrap();
+        }
+    }
+    let description = client.describe_database("written").await.unwrap();
+    let time = get_timestamp();
+    for name in pushed_names {
+        let push = [CREATE_TABLE, "DELETE FROM items", &record_pushes(2)];
+        client.execute_sql(name, &push).await.unwrap();
+    }
+    client.execute_sql("written", &["DELETE FROM items"]).await.unwrap();
+    for name in ["deleted", "undeleted", "replaced"] {
+        client.delete_database(name).await.unwrap();
+    }
+    for command in ["db undelete undeleted", "db create replaced"] {
+        source.run_command(command).await.expect_success();
+    }
+    client.execute_sql("replaced", &[CREATE_TABLE, &record_pushes(3)]).await.unwrap();
+    archive.wait_until_complete().await;
+
+    let (target, _) = archive.recover_cluster(&format!(" --timestamp {time}")).await;
+    let client = target.cluster.get_client(0);
+    for name in pushed_names {
+        let sql = "SELECT sum(change_id) FROM turso_sync_last_change_id";
+        assert_eq!(client.query_integer(name, sql).await.unwrap(), 2000, "{name}");
+        assert_eq!(client.query_integer(name, COUNT_ITEMS).await.unwrap(), 3, "{name}");
+    }
+    let recovered = client.describe_database("written").await.unwrap();
+    assert_eq!(recovered["commit_count"], description["commit_count"]);
+    target.run_command("db check").await.expect_success();
+}

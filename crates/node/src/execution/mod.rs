@@ -44,6 +44,7 @@ use self::deletions::RecentDeletions;
 pub(crate) use self::history::describe_deletion;
 use self::keyed_outcomes::KeyedOutcomes;
 use self::page_waits::PageWaits;
+pub use self::push_progress::RecoveryEngine;
 use self::rate_limiter::RateLimiter;
 use self::transfers::Transfers;
 use self::usage::UsageMeter;

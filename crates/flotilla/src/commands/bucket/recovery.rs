@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::{DatabaseName, ShardId};
-use flotilla_node::Timestamp;
+use flotilla_node::{RecoveryEngine, Timestamp};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::archive::RecoveryReport;
 use flotilla_store::{Store, check_store};
@@ -75,6 +75,8 @@ struct Summary {
 struct Progress {
     shard_count: AtomicU64,
     byte_count: AtomicU64,
+    /// Those that have changed after `--timestamp`, and have been examined.
+    database_count: AtomicU64,
 }
 
 pub fn recover_cluster(arguments: &RecoveryArguments) -> Result<()> {
@@ -109,6 +111,17 @@ async fn run_recovery(runtime: &Runtime, arguments: &RecoveryArguments) -> Resul
     check.await.map_err(anyhow::Error::msg).with_context(context)?;
 
     let (shard_count, progress) = (recovery.shard_count, Arc::new(Progress::default()));
+    let (engine, task_progress) = (RecoveryEngine::start(runtime), progress.clone());
+    recovery.copy_push_progress.get_or_init(|| {
+        Box::new(move |page_store, versions| {
+            let (engine, progress) = (engine.clone(), task_progress.clone());
+            Box::pin(async move {
+                let result = engine.copy_push_progress(page_store, versions).await;
+                progress.database_count.fetch_add(1, Relaxed);
+                result
+            })
+        })
+    });
     let task_progress = progress.clone();
     let record_progress = move |shard_count, byte_count| {
         task_progress.shard_count.fetch_add(shard_count, Relaxed);
@@ -149,10 +162,11 @@ async fn run_recovery(runtime: &Runtime, arguments: &RecoveryArguments) -> Resul
 
 /// Prints lines, which a log keeps too. It fails once the progress has stopped, since `Store` retries forever.
 async fn print_progress(progress: &Progress, total_count: u32) -> Result<RecoveryReport> {
-    let (mut previous_counts, mut idle_time) = ([0, 0], Duration::ZERO);
+    let (mut previous_counts, mut idle_time) = ([0; 3], Duration::ZERO);
     while idle_time < READ_TIMEOUT {
         tokio::time::sleep(PROGRESS_INTERVAL).await;
-        let counts = [&progress.shard_count, &progress.byte_count].map(|count| count.load(Relaxed));
+        let counts = [&progress.shard_count, &progress.byte_count, &progress.database_count]
+            .map(|count| count.load(Relaxed));
         eprintln!(
             "restored {} of {total_count} shards; copied {}",
             counts[0],

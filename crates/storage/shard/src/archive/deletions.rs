@@ -16,16 +16,16 @@ use crate::database::Database;
 const MAX_ISSUER_SKEW_MS: u64 = 5000;
 
 /// A database before one of its records.
-struct EarlierDatabase {
-    name: DatabaseName,
-    database: Database,
+pub(super) struct EarlierDatabase {
+    pub name: DatabaseName,
+    pub database: Database,
     /// Why it may lack earlier records too.
     causes: BTreeSet<String>,
 }
 
 impl ShardSource<'_> {
     /// Returns each database of `ends` before that record, unless its objects have expired or the archive began later.
-    async fn read_earlier_databases(
+    pub async fn read_earlier_databases(
         &self,
         ends: Vec<(DatabaseName, Sequence, DatabaseId)>,
     ) -> Vec<EarlierDatabase> {

@@ -91,7 +91,11 @@ impl Recovery {
                 replay.revoke_all_tokens(source).await;
             }
         } else if !is_mutated(Mutation::RecoverRevokedTokens) {
-            match source.replay_until(None).await {
+            let mut latest = source.replay_until(None).await;
+            if let (Ok(latest), Some(time_ms)) = (&mut latest, self.time_ms) {
+                replay.copy_push_progress(latest, source, time_ms).await;
+            }
+            match latest {
                 Ok(latest) if latest.problems.has_gap => {
                     replay.problems.causes.extend(latest.problems.causes);
                     replay.revoke_all_tokens(source).await;

@@ -11,6 +11,7 @@ mod expiry;
 mod folding;
 mod packs;
 mod progress;
+mod push_progress;
 mod recent_entries;
 mod recovery;
 mod replay;

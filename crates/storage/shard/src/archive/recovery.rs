@@ -1,7 +1,7 @@
 //! Rebuilds a cluster from its archive in an empty prefix. It writes nothing to the archive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use flotilla_format::archive::{
@@ -23,6 +23,7 @@ use super::copies::LateCopyCache;
 use super::expiry::read_backup_policy;
 use super::packs::{PackDamage, read_pack};
 use super::progress::read_reports;
+use super::push_progress::CopyPushProgress;
 use super::{RecoveredShard, list_packs};
 use crate::watermark::create_condition;
 
@@ -79,6 +80,8 @@ pub struct Recovery {
     pub(super) uses_chunk_time: bool,
     /// The missing and damaged objects that belong to no shard.
     pub problems: Vec<String>,
+    /// Set it for a state that replicas will push to.
+    pub copy_push_progress: OnceLock<CopyPushProgress>,
     timeline: Timeline,
     /// As of the start.
     pub(super) policy: BackupPolicy,
@@ -136,6 +139,7 @@ impl Recovery {
             complete_time_ms,
             uses_chunk_time,
             problems,
+            copy_push_progress: OnceLock::new(),
             timeline,
             policy: read_backup_policy(&archive).await,
             progress,
