@@ -7,6 +7,7 @@
 mod allocator;
 mod authorizer;
 mod cancellation;
+mod column_comparison;
 #[allow(unsafe_code)]
 mod connection;
 #[allow(unsafe_code)]
@@ -58,6 +59,7 @@ mod transaction_state;
 mod vfs;
 
 pub use cancellation::CancellationFlag;
+pub use column_comparison::ColumnComparison;
 pub use connection::{Connection, Preparation};
 pub use deferred_keys::TableViolations;
 pub use error::Error;

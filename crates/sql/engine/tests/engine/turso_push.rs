@@ -238,6 +238,29 @@ fn push_runs_the_actions_of_parent_keys_that_stay_absent() {
 }
 
 #[test]
+fn push_runs_the_actions_of_children_that_match_only_by_collation_or_affinity() {
+    for (parent_type, child_type, keys, child_key, deleted_key) in [
+        ("TEXT COLLATE NOCASE", "TEXT", "('a'), ('b')", "'A'", json!("a")),
+        ("TEXT COLLATE RTRIM", "TEXT COLLATE NOCASE", "('a'), ('b')", "'a '", json!("a")),
+        ("INTEGER", "", "(1), ('2')", "'1'", json!(1)),
+        ("NUMERIC", "TEXT", "(1), ('b')", "'01'", json!(1)),
+        ("TEXT", "TEXT COLLATE NOCASE", "('a'), ('A')", "'a'", json!("a")),
+    ] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            &format!("CREATE TABLE parent (code {parent_type} PRIMARY KEY)"),
+            &format!("CREATE TABLE child (code {child_type} REFERENCES parent ON DELETE CASCADE)"),
+            &format!("INSERT INTO parent VALUES {keys}"),
+            "INSERT INTO child SELECT code FROM parent",
+            &format!("INSERT INTO child VALUES ({child_key})"),
+        ]);
+        let delete = (r#"DELETE FROM "parent" WHERE "code" = ?"#, json!([deleted_key]));
+        assert_eq!(send_push(&client, 1, &[delete]), None, "{parent_type}");
+        assert_eq!(client.execute("SELECT group_concat(rowid) FROM child"), "2", "{parent_type}");
+    }
+}
+
+#[test]
 fn push_may_drop_a_table_of_which_no_other_is_a_copy() {
     let mut client = create_shop();
     client.execute_all(&["CREATE TABLE empty (id)", "CREATE TABLE older (id, value, time)"]);

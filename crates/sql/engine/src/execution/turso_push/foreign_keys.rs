@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use flotilla_hrana::{BatchStep, Value as Argument};
 use flotilla_sqlite::lexer::quote_identifier;
-use flotilla_sqlite::{Connection, Value, ValueRef};
+use flotilla_sqlite::{ColumnComparison, Connection, Value, ValueRef};
 
 use super::row_change::RowChange;
 use super::{get_text, refuse_push};
@@ -290,8 +290,8 @@ impl Removal {
                 format!("UPDATE OR ABORT {child} SET {assignments}")
             }
         };
-        let sql = format!("{change} WHERE {}", key.build_child_condition("NOT EXISTS"));
-        query(connection, &sql, &values).map(drop)
+        let condition = key.build_child_condition(connection, &self.old_values, "NOT EXISTS")?;
+        query(connection, &format!("{change} WHERE {condition}"), &values).map(drop)
     }
 }
 
@@ -305,19 +305,35 @@ impl ForeignKey {
         Vec::from_iter(terms).join(separator)
     }
 
-    /// Selects the rows of `child` that reference the first parameters, and whose parent satisfies `exists_operator`.
-    fn build_child_condition(&self, exists_operator: &str) -> String {
+    /// Selects the rows of `child` that reference `values`, which are the first parameters, and whose parent satisfies
+    /// `exists_operator`. As in a foreign key, the parent's affinity and collation apply.
+    fn build_child_condition(
+        &self,
+        connection: &Connection,
+        values: &[Value],
+        exists_operator: &str,
+    ) -> Result<String, Failure> {
+        let comparisons = (self.columns.iter())
+            .map(|column| connection.get_column_comparison(&self.parent, &column.parent))
+            .collect::<Result<Vec<_>, _>>()?;
         let references = self.join_columns(" AND ", |index, column| {
-            format!("child.{} = ?{}", quote_identifier(&column.child), index + 1)
+            let ColumnComparison { collation, is_numeric } = &comparisons[index];
+            let (child, collation) = (quote_identifier(&column.child), quote_identifier(collation));
+            let value = match values[index] {
+                Value::Integer(_) | Value::Real(_) if *is_numeric => {
+                    format!("CAST(?{} AS NUMERIC)", index + 1)
+                }
+                _ => format!("?{}", index + 1),
+            };
+            format!("child.{child} = {value} COLLATE {collation}")
         });
-        // As in a foreign key, only the parent's affinity and collation apply.
         let matches = self.join_columns(" AND ", |_, KeyColumn { parent, child, .. }| {
             format!("parent.{} = +child.{}", quote_identifier(parent), quote_identifier(child))
         });
         let parent = quote_identifier(&self.parent);
-        format!(
+        Ok(format!(
             "{references} AND {exists_operator} (SELECT 1 FROM main.{parent} AS parent WHERE {matches})"
-        )
+        ))
     }
 
     /// Returns `columns` of up to `limit` children of the existing parent with `values`.
@@ -328,8 +344,10 @@ impl ForeignKey {
         columns: &str,
         limit: usize,
     ) -> Result<Vec<Vec<Value>>, Failure> {
-        let (child, condition) =
-            (quote_identifier(&self.child), self.build_child_condition("EXISTS"));
+        let (child, condition) = (
+            quote_identifier(&self.child),
+            self.build_child_condition(connection, values, "EXISTS")?,
+        );
         let sql =
             format!("SELECT {columns} FROM main.{child} AS child WHERE {condition} LIMIT {limit}");
         query(connection, &sql, values)
