@@ -11,6 +11,8 @@ from django.db import connection, connections, transaction
 from django.db.models import F
 from fixture import Database
 
+INSERT_GROUP = "INSERT INTO auth_group VALUES (%s, %s)"
+
 
 def test_libsql_client_executes_statements_and_atomic_batches(database: Database) -> None:
     with libsql_client.create_client_sync(database.urls[0], auth_token=database.token) as client:
@@ -43,6 +45,7 @@ def test_django_libsql_backend_is_refused_where_it_would_lose_writes(database: D
         lambda: Group.objects.update(name=F("id")),
         transaction.atomic(lambda: Group.objects.create(name="new")),
         transaction.atomic(lambda: Group(pk=7, name="new").save()),
+        lambda: connection.cursor().executemany(INSERT_GROUP, [(7, "a"), (1, "b"), (8, "c")]),
         lambda: Group.objects.using("socket").create(name="new"),
         lambda: Group.objects.using("socket").update(name="new"),
     ]
@@ -56,3 +59,5 @@ def test_django_libsql_backend_is_refused_where_it_would_lose_writes(database: D
     with connection.cursor() as cursor:
         cursor.execute("SELECT x'', x'ff', x'00ff', x'616263'")
         assert cursor.fetchall() == [(b"", b"\xff", b"\x00\xff", b"abc")]
+        cursor.executemany(INSERT_GROUP, [(7, "a"), (8, "b")])
+    assert Group.objects.count() == 4

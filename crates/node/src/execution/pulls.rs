@@ -190,8 +190,8 @@ impl Execution {
                 self.shard.plan_sync(&self.request.database, id, position, limits),
                 Ok(SyncPlan::TooManyPages | SyncPlan::TooManyChanges)
             );
-        let delay =
-            lacks_pages.then(|| charge.reserve_request(MAX_WAIT)).flatten().ok_or(refusal)?;
+        let may_wait = lacks_pages || self.executor.rate_limiter.take_expected_pull(id);
+        let delay = may_wait.then(|| charge.reserve_request(MAX_WAIT)).flatten().ok_or(refusal)?;
         self.wait_unless_abandoned(self.executor.runtime.sleep(delay)).await
     }
 

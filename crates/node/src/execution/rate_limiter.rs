@@ -4,14 +4,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flotilla_format::DatabaseId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 const BURST_DURATION: Duration = Duration::from_secs(1);
 const STRIPE_COUNT: usize = 32;
 
-/// Maps a database to the monotonic time at which its bucket is full again.
 #[derive(Default)]
-pub(super) struct RateLimiter([Mutex<BTreeMap<DatabaseId, Duration>>; STRIPE_COUNT]);
+struct Bucket {
+    /// The monotonic time at which it is full again.
+    full_time: Duration,
+    /// See `RateLimiter::expect_pull`.
+    expected_pull_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct RateLimiter([Mutex<BTreeMap<DatabaseId, Bucket>>; STRIPE_COUNT]);
 
 impl RateLimiter {
     /// `requests_per_second` is not 0.
@@ -27,8 +34,8 @@ impl RateLimiter {
         now: Duration,
         max_delay: Duration,
     ) -> Option<Duration> {
-        let mut stripe = self.0[id.0 as usize % STRIPE_COUNT].lock();
-        let full_time = stripe.entry(id).or_default();
+        let mut stripe = self.lock_stripe(id);
+        let full_time = &mut stripe.entry(id).or_default().full_time;
         let new_full_time = now.max(*full_time) + Duration::from_secs(1) / requests_per_second;
         let delay = new_full_time.saturating_sub(now + BURST_DURATION);
         (delay <= max_delay).then(|| {
@@ -37,9 +44,28 @@ impl RateLimiter {
         })
     }
 
+    /// Records an exempt request, after which a libSQL replica pulls, and reports that pull's error as the request's.
+    /// The record ends once the bucket is full.
+    pub fn expect_pull(&self, id: DatabaseId) {
+        let mut stripe = self.lock_stripe(id);
+        let count = &mut stripe.entry(id).or_default().expected_pull_count;
+        *count = count.saturating_add(1);
+    }
+
+    /// Removes one record of `expect_pull`, and returns whether there was one.
+    pub fn take_expected_pull(&self, id: DatabaseId) -> bool {
+        let mut stripe = self.lock_stripe(id);
+        let bucket = stripe.get_mut(&id).filter(|bucket| bucket.expected_pull_count > 0);
+        bucket.map(|bucket| bucket.expected_pull_count -= 1).is_some()
+    }
+
+    fn lock_stripe(&self, id: DatabaseId) -> MutexGuard<'_, BTreeMap<DatabaseId, Bucket>> {
+        self.0[id.0 as usize % STRIPE_COUNT].lock()
+    }
+
     pub fn remove_idle(&self, now: Duration) {
         for stripe in &self.0 {
-            stripe.lock().retain(|_, full_time| *full_time > now);
+            stripe.lock().retain(|_, bucket| bucket.full_time > now);
         }
     }
 }

@@ -4,7 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_engine::{
-    Access, Endpoint, continues_transaction, is_stream_close, is_transaction_rollback,
+    Access, Endpoint, continues_transaction, is_migration_end, is_stream_close,
+    is_transaction_rollback,
 };
 use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
 
@@ -54,7 +55,10 @@ impl Execution {
         self.check_blocks(database, Access::ReadOnly)?;
         let Some(charge) = self.create_rate_charge(database) else { return Ok(None) };
         let body = &self.request.body;
-        if is_stream_close(endpoint, body) || is_transaction_rollback(endpoint, body) {
+        if is_stream_close(endpoint, body) {
+            return Ok(None);
+        } else if is_transaction_rollback(endpoint, body) || is_migration_end(endpoint, body) {
+            self.executor.rate_limiter.expect_pull(database.id);
             return Ok(None);
         }
         let volume_id = create_volume_id(&self.shard, database.id);

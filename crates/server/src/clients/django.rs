@@ -14,6 +14,8 @@ const REFUSED_PREFIXES: [&[u8]; 3] = [
     br#"{"stmt": {"sql": "SELECT \"django_migrations\"."#,
 ];
 const STATEMENT_PREFIX: &[u8] = br#"{"stmt": {"sql": ""#;
+const BATCH_PREFIX: &[u8] = br#"{"batch": {"steps": ["#;
+const ARGUMENTS_PREFIX: &[u8] = br#"", "args": ["#;
 const WRITE_PREFIXES: [&[u8]; 3] = [br#"INSERT INTO \""#, br#"UPDATE \""#, br#"DELETE FROM \""#];
 /// The second restores a default, which no other client does on a new stream.
 const STREAM_START: [&str; 2] = ["PRAGMA foreign_keys = ON", "PRAGMA legacy_alter_table = OFF"];
@@ -27,6 +29,22 @@ pub fn check_request(body: &[u8]) -> Result<(), ApiError> {
         return Err(create_refusal());
     }
     Ok(())
+}
+
+/// Returns whether `body` is the backend's `executemany`: several steps with one SQL text and without conditions.
+pub fn is_repeated_statement(body: &[u8]) -> bool {
+    let find_step_prefix = || {
+        let steps = body.strip_prefix(BATCH_PREFIX)?;
+        Some(&steps[..memmem::find(steps, ARGUMENTS_PREFIX)? + ARGUMENTS_PREFIX.len()])
+    };
+    // A string has its quotes escaped, so only keys match.
+    let count_matches = |text: &[u8]| memmem::find_iter(body, text).count();
+    find_step_prefix().is_some_and(|prefix| {
+        let step_count = count_matches(br#""stmt": "#);
+        step_count > 1
+            && count_matches(prefix) == step_count
+            && count_matches(br#""condition": "#) == 0
+    })
 }
 
 fn create_refusal() -> ApiError {
@@ -91,4 +109,24 @@ pub fn add_blob_values(response: &[u8]) -> Option<Vec<u8>> {
         copied_length = end;
     }
     (copied_length > 0).then(|| [&output, &response[copied_length..]].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_statement_without_conditions_counts_as_repeated() {
+        let step = r#"{"stmt": {"sql": "DELETE FROM a", "args": []}}"#;
+        let conditional_step = step.replace("}}", r#"}, "condition": {"type": "ok", "step": 0}}"#);
+        for (steps, expected) in [
+            (&[step, step, step][..], true),
+            (&[step], false),
+            (&[step, step, &step.replace(" a", " ab")], false),
+            (&[step, &conditional_step], false),
+        ] {
+            let body = format!(r#"{{"batch": {{"steps": [{}]}}}}"#, steps.join(", "));
+            assert_eq!(is_repeated_statement(body.as_bytes()), expected, "{body}");
+        }
+    }
 }

@@ -65,6 +65,7 @@ impl Sender {
             baton_loss,
             rewrites_scripts: self == Self::Go,
             hides_script_errors: self == Self::RemotePythonLibsql,
+            omits_step_conditions: false,
             rounds_integers: matches!(self, Self::RemotePythonLibsql | Self::PythonLibsql),
         }
     }

@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
 use flotilla_engine::{
-    BatonLoss, Endpoint, SessionState, SqlOptions, build_aborting_response, find_transaction_baton,
-    is_stream_close, may_commit_changes,
+    BatonLoss, ClientTraits, Endpoint, SessionState, SqlOptions, build_aborting_response,
+    find_transaction_baton, is_migration_end, is_stream_close, may_commit_changes,
 };
 use flotilla_format::DatabaseName;
 use flotilla_node::{ErrorCode, Operation, REDIRECT_KEY_PREFIX, Request};
@@ -180,6 +180,10 @@ async fn handle_request(
         (Ok(response), _) => response,
         // Boxed, so that the error path does not enlarge the future of every request.
         (Err(error), SqlRoute::Stream(endpoint)) => {
+            let error = match is_migration_end(endpoint, &Box::pin(body.recover_bytes()).await) {
+                true => allow_for_committed_migration(error),
+                false => error,
+            };
             match Box::pin(abort_transaction(state, head.ok(), endpoint, body, &error)).await {
                 Some(response) => (get_content_type(endpoint), response).into_response(),
                 None => error.into_response(),
@@ -196,6 +200,12 @@ async fn handle_request(
         false => state.refusal_queue.record_response(Instant::now),
     }
     if has_origin { (cors::RESPONSE_HEADERS, response).into_response() } else { response }
+}
+
+fn allow_for_committed_migration(ApiError(error): ApiError) -> ApiError {
+    let note =
+        "If migrate() reports this error, treat it as OUTCOME_UNKNOWN: it may have committed";
+    ApiError::new(error.code, format!("{}. {note}", error.message))
 }
 
 fn get_content_type(endpoint: Endpoint) -> [(HeaderName, HeaderValue); 1] {
@@ -225,6 +235,7 @@ async fn execute_request(
     let credential = state.authenticate(get_bearer_token(&parts.headers), database)?;
     let idempotency_key = get_idempotency_key(&parts)?.map(str::to_owned);
     let (endpoint, sender) = (route.get_endpoint(), Sender::from_headers(&parts.headers));
+    let mut omits_step_conditions = false;
     let refusal = state.wait_until_refused(database, &credential);
     let body = match (body.read_all(&state.budget, database, refusal).await, route) {
         (Err(error), SqlRoute::Stream(Endpoint::Pipeline))
@@ -235,6 +246,7 @@ async fn execute_request(
         (Ok(bytes), SqlRoute::Stateless(endpoint)) => {
             if sender == Sender::Urllib {
                 django::check_request(&bytes)?;
+                omits_step_conditions = django::is_repeated_statement(&bytes);
             }
             let pipeline =
                 state.process_bytes(bytes.len(), move || endpoint.encode_pipeline(&bytes));
@@ -253,7 +265,8 @@ async fn execute_request(
         }
     }
     let session = parts.extensions.get::<SessionState>().copied();
-    let client = sender.get_traits(&body, session.is_some());
+    let client =
+        ClientTraits { omits_step_conditions, ..sender.get_traits(&body, session.is_some()) };
     let database_url = (client.baton_loss != BatonLoss::Never)
         .then(|| find_database_url(state, &parts, database))
         .flatten();

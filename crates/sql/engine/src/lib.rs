@@ -18,6 +18,7 @@ mod expiry;
 mod health;
 mod interruption;
 mod job;
+mod migration_end;
 mod plan;
 mod push_progress;
 mod refusal;
@@ -44,6 +45,7 @@ pub use flotilla_sqlite::{
     MemoryAccount, MemoryLimits, Page, PageChanges, ScratchDisk, ScratchFile, ScratchSpace,
     Snapshot, SpilledPages, VolumeError,
 };
+pub use migration_end::is_migration_end;
 pub use plan::{is_stream_close, is_transaction_rollback};
 pub use refusal::{
     BatonSummary, BodySummary, build_aborting_response, continues_transaction,

@@ -55,6 +55,8 @@ pub struct ClientTraits {
     pub rounds_integers: bool,
     /// Its application sees no error of a script, so one that follows a failed COMMIT cannot be refused.
     pub hides_script_errors: bool,
+    /// Its application expects a failed step to end the batch, whose steps have no conditions.
+    pub omits_step_conditions: bool,
 }
 
 /// The parts of a request beside its body.

@@ -74,6 +74,14 @@ impl Execution<'_> {
             has_temporary_object,
             is_script_transaction,
         } = self.setup;
+        if options.client.omits_step_conditions && self.last_error.is_some() {
+            return Err(create_refusal(
+                "the batch repeats one statement without conditions, as executemany of django-libsql-backend does, so \
+                 it would commit the rows after a failed one; none is committed. Give each step a condition, or use \
+                 flotilla_db"
+                    .to_owned(),
+            ));
+        }
         let has_transaction = !self.stream.is_autocommit();
         let begins_transaction = self.begin_kind.is_some() && self.stream.has_open_transaction();
         if self.is_closed
