@@ -74,3 +74,55 @@ test("expected failure: transactionAsync() has its connection's pragmas", async 
   const [{ foreign_keys: foreignKeys }] = await readPragma();
   assert.throws(() => assert.equal(foreignKeys, 0), { actual: 1 });
 });
+
+// The client searches its whole buffer after each chunk. The test counts that work, so it does not depend on speed.
+test("expected failure: the serverless client reads a large value in linear time", async (context) => {
+  const [valueLength, chunkBytes] = [2_000_000, 1 << 16];
+  const connection = connect(getConfig(await createDatabase()));
+  const originalFetch = fetch;
+  context.mock.method(globalThis, "fetch", async (...request: Parameters<typeof fetch>) => {
+    const body = await (await originalFetch(...request)).bytes();
+    const start = (controller: ReadableStreamDefaultController) => {
+      for (let offset = 0; offset < body.length; offset += chunkBytes) {
+        controller.enqueue(body.subarray(offset, offset + chunkBytes));
+      }
+      controller.close();
+    };
+    return new Response(new ReadableStream({ start }));
+  });
+  const indexOf = context.mock.method(String.prototype, "indexOf");
+  const [{ value }] = await connection.all(`SELECT hex(zeroblob(${valueLength / 2})) AS value`);
+  indexOf.mock.restore();
+  assert.equal(value.length, valueLength);
+  const searchedLength = indexOf.mock.calls.reduce(
+    (sum, call) => sum + String(call.this).length - (call.arguments[1] ?? 0),
+    0,
+  );
+  assert.throws(() => assert(searchedLength < 4 * valueLength), assert.AssertionError);
+});
+
+// Replays the requests of a pooled connection of Knex.
+test("expected failure: a write outside a transaction works after a failed COMMIT", async () => {
+  const { url, authToken } = getConfig(await createDatabase());
+  let baton: string | null = null;
+  const findError = async (sql: string): Promise<string | undefined> => {
+    const response = await fetch(new URL("v2/pipeline", url), {
+      method: "POST",
+      headers: { authorization: `Bearer ${authToken}` },
+      body: JSON.stringify({ baton, requests: [{ type: "execute", stmt: { sql } }] }),
+    });
+    const body = await response.json();
+    baton = body.baton;
+    return body.results[0].error?.code;
+  };
+  for (const sql of [
+    "CREATE TABLE nodes (id INTEGER PRIMARY KEY, parent REFERENCES nodes DEFERRABLE INITIALLY DEFERRED)",
+    "BEGIN;",
+    "INSERT INTO nodes VALUES (1, 2)",
+  ]) {
+    assert.equal(await findError(sql), undefined);
+  }
+  assert.equal(await findError("COMMIT;"), "SQLITE_CONSTRAINT");
+  const code = await findError("INSERT INTO nodes VALUES (3, NULL)");
+  assert.throws(() => assert.equal(code, undefined), { actual: "TRANSACTION_ABORTED" });
+});

@@ -8,6 +8,8 @@ import { createClient } from "@libsql/client";
 /** Each fault applies to the next request whose path or body contains `text`. */
 export type ProxyCommand =
   | { action: "loseResponse" | "delayRequest"; text: string }
+  /** That request succeeds, and the next pull loses its response. */
+  | { action: "loseNextPull"; text: string }
   /** Before the response arrives, `sql` commits and another connection pulls into the file at `path`. */
   | { action: "overtakeResponse"; text: string; sql: string; path: string }
   | { action: "sendDelayedRequest" | "clear" };
@@ -34,7 +36,8 @@ const server = createServer(async (request, response) => {
   const [body, current] = [await buffer(request), fault];
   const isMatch = "text" in current && `${request.url} ${body}`.includes(current.text);
   if (isMatch) {
-    fault = { action: "clear" };
+    const losesPull = current.action === "loseNextPull";
+    fault = losesPull ? { action: "loseResponse", text: "/sync/" } : { action: "clear" };
   }
   if (isMatch && current.action === "delayRequest") {
     sendDelayedRequest = () => forwardRequest(request, body);

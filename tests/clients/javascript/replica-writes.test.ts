@@ -2,10 +2,12 @@
 import assert from "node:assert/strict";
 import { copyFileSync, readdirSync } from "node:fs";
 import { basename, dirname, join } from "node:path";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
 import { type Client, createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/sync";
+import NativeDatabase from "libsql";
 
 import { type Database, createDatabase, getConfig, queryColumn } from "./fixture.ts";
 import {
@@ -32,9 +34,15 @@ async function createServer(schema: string): Promise<[Database, Client]> {
   return [database, server];
 }
 
+/** A read of a replica waits for no I/O, unless its only connection is in use. */
+function hasFreeConnection(replica: Client): Promise<boolean> {
+  return Promise.race([replica.execute("SELECT 1").then(() => true), setImmediate(false)]);
+}
+
 /** `check` returns whether the result is right. The test fails once it is, or if a call fails. */
-function testKnownIssue(name: string, check: () => Promise<boolean>): void {
-  test(`known issue: ${name}`, async () => assert(!(await check()), "the issue is fixed"));
+function testKnownIssue(name: string, check: (context: TestContext) => Promise<boolean>): void {
+  test(`known issue: ${name}`, async (context) =>
+    assert(!(await check(context)), "the issue is fixed"));
 }
 
 async function hasRows(client: Client, sql: string, expected: unknown[]): Promise<boolean> {
@@ -274,6 +282,34 @@ test("a rate limit fails no libSQL write that has committed", async () => {
   assert.deepEqual(await queryColumn(server, LIST_CODES), error ? ["a"] : [], error);
 });
 
+test("a rate limit fails no libSQL migration that has committed, and no later call", async () => {
+  // The burst of each limit ends at another request of the migration.
+  const migrateWithLimit = async (limit: number) => {
+    const [database, server] = await createServer(ITEMS);
+    const replica = openLibsqlClient(database, choosePath());
+    await callAdminApi(database, "POST", "/config", { max_requests_per_second: limit });
+    const error = await captureError(replica.migrate(["DELETE FROM items"]));
+    await callAdminApi(database, "POST", "/config", { max_requests_per_second: 0 });
+    assert.deepEqual(await queryColumn(server, LIST_CODES), error ? ["a"] : [], error);
+    assert(await hasFreeConnection(replica), error);
+  };
+  for (const limit of [2, 6, 7, 8, 9, 10]) {
+    await migrateWithLimit(limit);
+  }
+});
+
+test("a refusal of the pragma that ends a libSQL migration names OUTCOME_UNKNOWN", async () => {
+  const [database] = await createServer(ITEMS);
+  await callAdminApi(database, "POST", "/config", { block_reads: true });
+  const { url, ...options } = getConfig(database);
+  const connection = new NativeDatabase(url, options as NativeDatabase.Options);
+  assert.throws(() => connection.prepare("PRAGMA foreign_keys=on"), /OUTCOME_UNKNOWN/);
+  assert.throws(
+    () => connection.prepare("PRAGMA foreign_keys=off"),
+    (error) => !String(error).includes("OUTCOME_UNKNOWN"),
+  );
+});
+
 for (const [name, sql, query, expected] of [
   [
     "a renamed table",
@@ -358,3 +394,50 @@ testKnownIssue("a libSQL write that reports WalConflict has not committed", asyn
   await assert.rejects(replica.execute("DELETE FROM items"), /WalConflict/);
   return hasRows(server, LIST_CODES, ["a"]);
 });
+
+/** Opens a replica of npm's `libsql` that loses the response to its pull after `sql`. */
+async function openWithLostPull(context: TestContext, sql: string) {
+  const [database, server] = await createServer(ITEMS);
+  const proxy = await startProxy(database);
+  context.after(proxy.stop);
+  const options = { syncUrl: proxy.database.urls[0], authToken: database.token };
+  const replica = new NativeDatabase(choosePath(), options as NativeDatabase.Options);
+  await proxy.sendCommand({ action: "loseNextPull", text: sql });
+  return { replica, server };
+}
+
+testKnownIssue(
+  "libSQL's transaction() reports the failed pull after its COMMIT",
+  async (context) => {
+    const { replica, server } = await openWithLostPull(context, "COMMIT");
+    const error = await captureError(
+      (async () => replica.transaction(() => replica.exec("DELETE FROM items"))())(),
+    );
+    assert.deepEqual(await queryColumn(server, LIST_CODES), []);
+    return !error?.includes("InvalidParserState");
+  },
+);
+
+testKnownIssue("a libSQL write commits after the pull of a BEGIN has failed", async (context) => {
+  const { replica, server } = await openWithLostPull(context, "BEGIN");
+  assert.throws(
+    replica.transaction(() => undefined),
+    /HttpDispatch/,
+  );
+  replica.exec("DELETE FROM items");
+  replica.close();
+  return hasRows(server, LIST_CODES, []);
+});
+
+testKnownIssue(
+  "a libSQL replica works after the last pragma of migrate() has failed",
+  async (context) => {
+    const [database] = await createServer(ITEMS);
+    const proxy = await startProxy(database);
+    context.after(proxy.stop);
+    const replica = openLibsqlClient(proxy.database, choosePath());
+    await proxy.sendCommand({ action: "loseResponse", text: "foreign_keys=on" });
+    await assert.rejects(replica.migrate(["DELETE FROM items"]), /connection closed/);
+    return hasFreeConnection(replica);
+  },
+);

@@ -76,3 +76,15 @@ def test_created_django_model_has_an_integer_key(database: Database) -> None:
     from django.contrib.auth.models import Group
 
     assert Group.objects.create(name="new").pk == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client hides a script's errors")
+def test_script_with_an_open_savepoint_commits_or_fails(database: Database) -> None:
+    connection = connect(database)
+    connection.execute("CREATE TABLE items (value)")
+    try:
+        connection.executescript("SAVEPOINT point; INSERT INTO items VALUES (1);")
+        connection.commit()
+    except ValueError:
+        return
+    assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]

@@ -197,3 +197,16 @@ async fn pragma_outlasts_an_error_of_a_proxy() {
     pool.is_bad = true;
     assert_eq!(pool.query_value("PRAGMA foreign_keys").await, "0", "foreign_keys after status 502");
 }
+
+/// The requests equal those of a transaction with both writes (journal/client-defects.md).
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the write after the lost COMMIT")]
+async fn write_of_a_reserved_connection_commits_or_fails_after_a_lost_commit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut pool = GoPool::new(&client);
+    pool.execute("BEGIN").await.unwrap();
+    pool.continue_stream(INSERT).await.unwrap();
+    // The COMMIT gets a network error, and `tx.Rollback()` then sends nothing.
+    let expected_count = i64::from(pool.continue_stream(INSERT).await.is_ok());
+    assert_eq!(count_items(&client).await, expected_count, "the write after the lost COMMIT");
+}
