@@ -98,7 +98,9 @@ test("a refused request does not turn its transaction into autocommitted stateme
   const { connection, observer } = await createMigratedDatabase();
   await connection.exec("BEGIN");
   await connection.run("DELETE FROM authors");
-  await assert.rejects(connection.all("SELECT zeroblob(30000000)"), /limit|large/);
+  // A query would stream this row.
+  const insert = "INSERT INTO authors VALUES (3, 'c') RETURNING zeroblob(30000000)";
+  await assert.rejects(connection.all(insert), /limit|large/);
   await Promise.allSettled([connection.run("INSERT INTO authors VALUES (2, 'b')")]);
   assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
   await connection.exec("ROLLBACK");
