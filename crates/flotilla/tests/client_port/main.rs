@@ -19,6 +19,7 @@ mod oversized_requests;
 mod replaced_owner;
 mod replicas;
 mod request_buffers;
+mod request_endings;
 mod resent_writes;
 mod restrictions;
 mod revoked_tokens;

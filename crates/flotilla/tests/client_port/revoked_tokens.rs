@@ -102,3 +102,39 @@ async fn export_is_refused_if_its_token_expires_in_the_queue() {
     assert_eq!(response.status, 401);
     check_error(&response, 401, "AUTH_EXPIRED");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unfinished_body_of_a_deleted_database_is_refused() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let token = create_token(&client, "app", json!({"access": "rw"})).await;
+    client.delete_database("app").await.unwrap();
+    let mut stream = TcpStream::connect(cluster.get_node(0).client_address).await.unwrap();
+    let head = format!(
+        "POST /db/app/v1/execute HTTP/1.1\r\nauthorization: Bearer {token}\r\ncontent-length: 100000\r\n\r\n{{"
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 404");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_stops_the_running_statements_of_tokens_only() {
+    let config = configure_cluster(1).with_node_flag("--statement-timeout", "10m");
+    let (_cluster, admin) = start_cluster(config.with_node_flag("--request-timeout", "20m")).await;
+    let tenant =
+        admin.with_token(Some(&create_token(&admin, "app", json!({"access": "ro"})).await));
+    let [tenant_query, admin_query] = [tenant, admin.clone()].map(|client| {
+        let sql = "SELECT count(*) FROM generate_series(1, 9000000000000000)";
+        tokio::spawn(async move { crate::send_statement(&client, &json!(null), sql).await })
+    });
+    let check_jobs = || async {
+        ensure!(admin.get_metrics().await?.get_value("flotilla_sql_slow_jobs") == 2.0);
+        Ok(())
+    };
+    wait_until("both statements run", check_jobs).await.unwrap();
+    admin.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    check_error(&tenant_query.await.unwrap(), 401, "UNAUTHORIZED");
+    assert!(!admin_query.is_finished());
+    admin_query.abort();
+}

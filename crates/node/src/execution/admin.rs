@@ -111,6 +111,9 @@ impl Execution {
             change_settings,
             self.receipt.take(),
         );
+        if revokes_tokens && result.is_ok() {
+            self.executor.engine.cancel_revoked_statements(create_volume_id(&self.shard, id));
+        }
         self.finish_change(result).await
     }
 

@@ -226,6 +226,7 @@ impl Executor {
         self.rate_limiter.remove_idle(self.runtime.get_monotonic_time());
         self.recent_failures.remove_expired(self.runtime.get_monotonic_time());
         self.transfers.remove_abandoned(self.runtime.get_monotonic_time(), &is_sealed);
+        self.engine.close_cursors_of_nodes(|sender| is_sealed(IncarnationId(sender)));
         self.cancellations.remove_expired(self.runtime.get_monotonic_time());
         self.counted_requests.remove_senders(&is_sealed);
         self.attempts.remove_finished(|sender, request_id| {

@@ -139,6 +139,9 @@ impl Execution {
             Ok(outcome) => outcome,
             Err(error) => return Err(self.convert_error(error).await),
         };
+        if let Some((origin, position)) = origin.zip(outcome.next_position) {
+            executor.engine.set_cursor_reader(volume_id, position, origin.sender.0);
+        }
         let Some(ticket) = ticket else {
             if let Some(origin) = origin.filter(|_| outcome.stream_effect != StreamEffect::None) {
                 executor.attempts.keep_stream_outcome(&origin.get_key(), volume_id, &outcome);

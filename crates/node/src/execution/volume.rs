@@ -124,6 +124,10 @@ impl Volume for ShardVolume {
         self.shard.activity.is_stopping()
     }
 
+    fn is_revocable(&self) -> bool {
+        matches!(self.credential, Credential::Token { .. })
+    }
+
     fn admit_statement(&self) -> Result<(), String> {
         self.rate_charge.as_ref().map_or(Ok(()), |charge| charge.admit_request(&self.name))
     }

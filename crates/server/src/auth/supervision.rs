@@ -39,7 +39,10 @@ impl ServerState {
                 return error;
             }
             if let Err(error) = self.query_owner(database, credential).await
-                && matches!(error.0.code, ErrorCode::Unauthorized | ErrorCode::AuthInvalid)
+                && matches!(
+                    error.0.code,
+                    ErrorCode::Unauthorized | ErrorCode::AuthInvalid | ErrorCode::DatabaseNotFound
+                )
             {
                 return error;
             }

@@ -18,7 +18,6 @@ mod tests;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -52,9 +51,9 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 struct SocketContext {
     state: Arc<ServerState>,
     database: DatabaseName,
-    /// Set when the client no longer awaits responses. Queued requests are then discarded, so that
+    /// Cancelled when the client no longer awaits responses. Queued requests are then discarded, so that
     /// they do not run after those of its next socket.
-    is_abandoned: AtomicBool,
+    abandonment: CancellationToken,
     client: SocketClient,
     /// The number of pongs that have arrived.
     pong_count: watch::Sender<u64>,
@@ -83,7 +82,7 @@ pub async fn upgrade_connection(
         let context = SocketContext {
             state: state.clone(),
             database,
-            is_abandoned: false.into(),
+            abandonment: CancellationToken::new(),
             client,
             pong_count: watch::Sender::new(0),
             idle_transaction_count: watch::Sender::new(0),
@@ -131,7 +130,7 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
         };
         match result {
             Some(Err(close_reason)) => {
-                context.is_abandoned.store(true, Ordering::Relaxed);
+                context.abandonment.cancel();
                 close_reason
             }
             None => CloseReason::new(CloseCode::Away, "the node is stopping"),
@@ -142,7 +141,7 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
     let write_responses = async {
         let has_transaction = || *context.idle_transaction_count.borrow() > 0;
         outbox_receiver.write_frames(&mut output, has_transaction).await.inspect_err(|_| {
-            context.is_abandoned.store(true, Ordering::Relaxed);
+            context.abandonment.cancel();
             stop_reading.cancel();
         })
     };

@@ -1,7 +1,6 @@
 //! Executes the requests of one WebSocket stream in order, as pipelines that share a baton.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -27,6 +26,8 @@ use crate::exporter::Interface;
 
 /// Bounds the wait for a client that does not answer a ping.
 const PONG_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request of a closed socket has this long to return the baton with which its stream can be rolled back.
+const ABANDONED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub enum Action {
     /// `token` is that of the last `hello` before the request.
@@ -85,7 +86,7 @@ impl Stream {
     pub async fn run_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let mut next_command = commands.recv().await;
         while let Some(Command { action, responder }) = next_command {
-            if self.context.is_abandoned.load(Ordering::Relaxed) {
+            if self.context.abandonment.is_cancelled() {
                 break;
             }
             next_command = commands.try_recv().ok();
@@ -295,7 +296,18 @@ impl Stream {
             SqlOptions { allows_streaming: endpoint == Endpoint::Cursor, ..endpoint.into() };
         let request =
             Request::new(self.context.database.clone(), credential, Operation::Sql(options));
-        self.context.state.execute_sql(Request { body, ..request }).await
+        let abandonment = async {
+            self.context.abandonment.wait_until_cancelled().await;
+            tokio::time::sleep(ABANDONED_REQUEST_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            result = self.context.state.execute_sql(Request { body, ..request }) => result,
+            // The owner would give a transaction's request its statement timeout anyway.
+            () = abandonment, if !self.has_transaction() => {
+                Err(ApiError::new(ErrorCode::OutcomeUnknown, "the socket has closed"))
+            }
+        }
     }
 
     /// Reads on until `chunks` end with a whole line, and makes them the cursor's entries.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::database::Database;
-use crate::{Engine, VolumeId};
+use crate::{Engine, Volume, VolumeId};
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_SQL_BYTES: usize = 200;
@@ -51,6 +51,7 @@ pub struct StatementActivity {
 struct Statement {
     sql: ArrayString<MAX_SQL_BYTES>,
     start_time: Duration,
+    is_revocable: bool,
 }
 
 impl Statement {
@@ -96,12 +97,13 @@ fn format_thread_statement(output: &mut dyn fmt::Write) -> fmt::Result {
 impl Activity {
     pub fn begin_statement(
         &self,
-        name: &str,
+        volume: &dyn Volume,
         sql: &str,
         cancellation: &Arc<CancellationFlag>,
         now: Duration,
     ) {
-        let statement = Statement { sql: truncate_text(sql), start_time: now };
+        let (name, is_revocable) = (volume.get_name(), volume.is_revocable());
+        let statement = Statement { sql: truncate_text(sql), start_time: now, is_revocable };
         THREAD_STATEMENT.set((truncate_text(name), statement.sql));
         set_current_work(Some(format_thread_statement));
         flotilla_runtime::inject_fault(format_args!("statement-{name}"));
@@ -142,15 +144,15 @@ impl Activity {
 }
 
 impl Database {
-    /// Counts `wait` as the running statement `text` of the database `name`. Returns `None` if an operator cancels it.
+    /// Counts `wait` as the running statement `text` of `volume`. Returns `None` if an operator cancels it.
     pub async fn wait_as_statement<T>(
         &self,
-        name: &str,
+        volume: &dyn Volume,
         text: &str,
         wait: impl Future<Output = T>,
     ) -> Option<T> {
         let (cancellation, start_time) = (Arc::default(), self.runtime.get_monotonic_time());
-        self.activity.begin_statement(name, text, &cancellation, start_time);
+        self.activity.begin_statement(volume, text, &cancellation, start_time);
         // The thread runs other tasks during the wait.
         set_current_work(None);
         let wait_until_cancelled = async {
@@ -177,10 +179,19 @@ impl Engine {
     /// Cancels the volume's running statement `statement_id`, or all of them. Returns their number, which omits
     /// those that have begun to commit.
     pub fn cancel_statements(&self, id: VolumeId, statement_id: Option<u64>) -> usize {
+        self.cancel_matching(id, |statement| statement_id.is_none_or(|id| id == statement.get_id()))
+    }
+
+    /// Call it when the volume's tokens have just been revoked.
+    pub fn cancel_revoked_statements(&self, id: VolumeId) {
+        self.cancel_matching(id, |statement| statement.is_revocable);
+    }
+
+    fn cancel_matching(&self, id: VolumeId, is_match: impl Fn(&Statement) -> bool) -> usize {
         let Some(database) = self.databases.read().get(&id).cloned() else { return 0 };
         let (state, mut count) = (database.activity.0.lock(), 0);
         for (statement, cancellation) in &state.running {
-            if statement_id.is_none_or(|id| id == statement.get_id()) {
+            if is_match(statement) {
                 count += usize::from(cancellation.try_cancel());
             }
         }

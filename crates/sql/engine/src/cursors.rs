@@ -53,6 +53,8 @@ pub(crate) struct CursorState {
     /// Whether the next request of the cursor's stream waits for the job's end.
     pub is_awaited: bool,
     last_fetch_time: Duration,
+    /// The other node that fetches the chunks, if any.
+    reader_node: Option<u64>,
     last_renewal_time: Duration,
 }
 
@@ -262,6 +264,23 @@ impl Engine {
 
     pub fn get_cursor_count(&self) -> usize {
         self.cursors.get_count()
+    }
+
+    pub fn set_cursor_reader(&self, volume_id: VolumeId, position: CursorPosition, node: u64) {
+        if let Some(cursor) = self.cursors.find_cursor(volume_id, position.cursor_id) {
+            cursor.state.send_modify(|state| state.reader_node = Some(node));
+        }
+    }
+
+    /// Closes the cursors whose reader was on a node that `has_failed`.
+    pub fn close_cursors_of_nodes(&self, has_failed: impl Fn(u64) -> bool) {
+        let cursors = Vec::from_iter(self.cursors.0.lock().values().map(|e| e.cursor.clone()));
+        for cursor in cursors {
+            let reader_node = cursor.state.borrow().reader_node;
+            if reader_node.is_some_and(&has_failed) {
+                cursor.close();
+            }
+        }
     }
 
     pub fn has_open_cursor(&self, volume_ids: &[VolumeId]) -> bool {

@@ -70,8 +70,7 @@ impl Engine {
             if let Some(permits) = permits {
                 let acquisition = acquire_permit(&database, permits, abandonment, deadline);
                 // Boxed, so that it does not enlarge the future of each request.
-                let wait =
-                    database.wait_as_statement(volume.get_name(), STATEMENT_TEXT, acquisition);
+                let wait = database.wait_as_statement(&*volume, STATEMENT_TEXT, acquisition);
                 match Box::pin(wait).await {
                     Some(Ok(permit)) => _permit = Some(permit),
                     Some(Err(error)) => {

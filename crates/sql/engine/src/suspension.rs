@@ -88,8 +88,7 @@ impl Engine {
             let start_time = runtime.get_monotonic_time();
             let page_wait = self.begin_page_wait(volume.get_id());
             let fetch = runtime.run_until_cancelled(fetch);
-            let Some(result) =
-                database.wait_as_statement(volume.get_name(), STATEMENT_TEXT, fetch).await
+            let Some(result) = database.wait_as_statement(&*volume, STATEMENT_TEXT, fetch).await
             else {
                 return Ok(true);
             };

@@ -47,6 +47,11 @@ pub trait Volume: Send + Sync {
         false
     }
 
+    /// Returns whether a revocation of the database's tokens ends the request's credential.
+    fn is_revocable(&self) -> bool {
+        false
+    }
+
     /// Called before each statement outside a transaction. A request that was admitted as part of an open
     /// transaction may be refused once that has ended. Returns the message of `RATE_LIMITED`, the same for each call.
     fn admit_statement(&self) -> Result<(), String> {

@@ -37,6 +37,9 @@ impl Transfers {
         loop {
             let guard =
                 self.start_job(executor.clone(), credential.clone(), TransferKind::Pull).await?;
+            if matches!(credential, Credential::Token { .. }) {
+                guard.job.supervise_export(database.clone());
+            }
             let operation = PullOperation::BeginTransfer(position).into();
             match OwnerTransfer::begin_optional_transfer(&guard.job, &database, operation).await {
                 Ok((transfer, Reply::Pull(reply))) => {

@@ -229,16 +229,20 @@ impl Execution<'_> {
                 step_statement(connection, output, StatementCall { sql, ..call })
             }
         };
-        let name = self.volume.get_name();
+        let volume = self.volume;
         let mut is_cancelled = false;
         let result = self.with_connection(kind, |connection, output| {
             let cancellation = connection.get_cancellation_flag();
-            activity.begin_statement(name, sql, cancellation, runtime.get_monotonic_time());
+            activity.begin_statement(volume, sql, cancellation, runtime.get_monotonic_time());
             let result = run(connection, output);
             is_cancelled = activity.end_statement(cancellation, runtime.get_monotonic_time());
             result
         });
         self.is_cancelled |= is_cancelled;
+        if is_cancelled {
+            // A revocation may be the cause.
+            volume.check_access().map_err(crate::SqlError::from)?;
+        }
         result
     }
 }
