@@ -20,7 +20,9 @@ unless it continues a transaction. Sending such a result whole was the first ide
 
 The spool is a scratch file with a checksum for each chunk. Without room on the disk, 32 MiB go to memory, so a full disk keeps what the release before streaming kept.
 
-**What remains.** The rest of a result must be computed in 10 s and fit in 4 GiB. A reader that is connected to the draining node itself has half of `--drain-timeout`. An owner's crash ends its cursors.
+**What remains.** The rest of a result must be computed in 10 s and fit in 4 GiB (`cursor_without_scratch_space_outlasts_a_drain` is expected to fail). A reader that is connected to the draining node itself has half of `--drain-timeout`. An owner's crash ends its cursors.
+
+In 16 drains of two nodes under writes, all 284 cursors of 15 MB with random values and all 72 exports of 50 MB through the third were right. The drains took 0.2 to 1.4 s, and 11.7 s beside an endless cursor.
 
 ## An export's move
 

@@ -16,3 +16,4 @@ A duplicate cannot end a live transaction that way: after such a request none is
 **Tests.** `rollback_after_a_lost_response_ends_its_transaction` was the expected failure. `transaction_that_is_given_up_during_its_request_ends_with_that_request` and `late_duplicate_of_a_rollback_leaves_the_next_transaction_open` are new.
 
 **Remaining.** If the client sends another statement before its `ROLLBACK`, it has the baton of a new stream by then, and the old one keeps its lock for up to 5 s.
+`rollback_after_a_lost_response_and_a_statement_ends_its_transaction` is expected to fail.

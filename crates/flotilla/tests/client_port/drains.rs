@@ -11,7 +11,9 @@ use serde_json::{Value, json};
 use tokio::sync::RwLock;
 
 use crate::socket::Socket;
-use crate::streaming::{fetch_all_entries, parse_lines, send_cursor_request, summarize_entries};
+use crate::streaming::{
+    fetch_all_entries, open_cursor, parse_lines, send_cursor_request, summarize_entries,
+};
 use crate::{
     build_stream_request, configure_cluster, create_token, get_baton_after_success, start_cluster,
 };
@@ -56,6 +58,26 @@ async fn unread_cursors_outlast_a_drain_and_keep_checking_their_tokens() {
     client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
     let entries = parse_lines(&revoked_response.bytes().await.unwrap());
     assert_eq!(summarize_entries(&entries).1, "UNAUTHORIZED");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the rest of the result does not fit")]
+async fn cursor_without_scratch_space_outlasts_a_drain() {
+    let config = configure_cluster(3).with_node_flag("--scratch-space", "1MB");
+    let (cluster, index, client) = start_with_other_node(config).await;
+    // About 20 MB, which fit in memory, and 100 MB.
+    let (row_counts, mut responses) = ([2000, 10_000], Vec::new());
+    for row_count in row_counts {
+        responses.push(open_cursor(&client, ADMIN_TOKEN, row_count).await);
+    }
+    let owner = cluster.find_owner("app", index).await.unwrap();
+    assert!(owner.terminate().await.unwrap().success());
+    let messages =
+        ["memory must take the result", "known issue: the rest of the result does not fit"];
+    for ((response, row_count), message) in responses.into_iter().zip(row_counts).zip(messages) {
+        let entries = parse_lines(&response.bytes().await.unwrap());
+        assert_eq!(summarize_entries(&entries), (row_count, "step_end"), "{message}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

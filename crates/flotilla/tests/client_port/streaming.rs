@@ -17,7 +17,7 @@ fn build_batch(row_count: u64) -> Value {
     json!({"steps": [{"stmt": {"sql": sql}}]})
 }
 
-async fn open_cursor(client: &Client, token: &str, row_count: u64) -> reqwest::Response {
+pub async fn open_cursor(client: &Client, token: &str, row_count: u64) -> reqwest::Response {
     send_cursor_request(client, token, &build_batch(row_count)).await
 }
 

@@ -181,6 +181,20 @@ fn rollback_after_a_lost_response_ends_its_transaction() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the ROLLBACK has the baton of another stream")]
+fn rollback_after_a_lost_response_and_a_statement_ends_its_transaction() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.clone().execute(COUNT);
+    assert_starts_with(client.execute_error(INSERT), "BATON_REUSED");
+    client.execute("ROLLBACK");
+    assert!(
+        !client.engine.has_open_transaction(client.volume.get_id()),
+        "known issue: the ROLLBACK has the baton of another stream"
+    );
+}
+
+#[test]
 fn rollback_with_a_used_baton_succeeds_and_its_stream_continues() {
     for (lost_sql, expected_count) in [(INSERT, "0"), ("COMMIT", "1")] {
         for is_described in [false, true] {
