@@ -61,6 +61,14 @@ pub struct ServerState {
 }
 
 impl ServerState {
+    pub fn check_incarnation(&self) -> Result<(), ApiError> {
+        let message = "the node was fenced, and waits for the store; the request has had no effect";
+        match self.is_between_incarnations {
+            true => Err(ApiError::new(ErrorCode::Unavailable, message)),
+            false => Ok(()),
+        }
+    }
+
     pub fn authenticate(
         &self,
         token: &str,

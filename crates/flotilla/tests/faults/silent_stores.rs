@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use flotilla_testkit::{CacheState, ClusterConfig, ZONE_COUNT};
+use flotilla_node::REDIRECT_KEY_PREFIX;
+use flotilla_testkit::{CacheState, ClusterConfig, ZONE_COUNT, build_pipeline};
 use flotilla_teststore::{Fault, FaultEffect};
 use tokio::time::{sleep, timeout};
 
@@ -75,6 +76,12 @@ async fn fenced_node_whose_store_hangs_fails_its_health_check() {
     }
     let error = victim.client.execute_sql("app", &["SELECT 1"]).await.unwrap_err();
     assert!(format!("{error:#}").contains("has had no effect"), "{error:#}");
+    // Its client's HTTP stack may have resent a write that has committed.
+    let path = format!("/db/app/v2/pipeline?idempotency_key={REDIRECT_KEY_PREFIX}a");
+    let body = build_pipeline(&["DELETE FROM t"]).to_string();
+    let response = victim.client.send_request("POST", &path, &[], body).await.unwrap();
+    assert_eq!(response.parse_json().unwrap()["code"], "OUTCOME_UNKNOWN");
+    assert_eq!(response.headers.get_all("content-length").iter().count(), 1);
     fixture.cluster.get_store().clear_faults().await.unwrap();
     victim.wait_until_healthy().await.unwrap();
 }

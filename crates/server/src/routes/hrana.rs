@@ -232,6 +232,7 @@ async fn execute_request(
     parts: Parts,
     body: &mut SqlBody,
 ) -> Result<Response, ApiError> {
+    state.check_incarnation()?;
     let credential = state.authenticate(get_bearer_token(&parts.headers), database)?;
     let idempotency_key = get_idempotency_key(&parts)?.map(str::to_owned);
     let (endpoint, sender) = (route.get_endpoint(), Sender::from_headers(&parts.headers));

@@ -15,7 +15,7 @@ mod transfer;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use flotilla_engine::{SESSION_SEGMENT, SessionState};
@@ -39,13 +39,11 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .method_not_allowed_fallback(refuse_method)
 }
 
-/// Returns the routes of a process whose next incarnation waits for the store.
+/// Returns the routes of a process whose next incarnation waits for the store. Those for SQL refuse each request, in
+/// the form that its client needs.
 pub fn build_fenced_routes() -> Router<Arc<ServerState>> {
-    let refuse = async || {
-        let message = "the node was fenced, and waits for the store; the request has had no effect";
-        (cors::RESPONSE_HEADERS, ApiError::new(ErrorCode::Unavailable, message))
-    };
-    monitoring::build_routes().fallback(refuse)
+    let refuse = async |State(state): State<Arc<ServerState>>| state.check_incarnation();
+    monitoring::build_routes().merge(hrana::build_routes()).fallback(refuse)
 }
 
 /// Returns whether a POST to `uri` is a pipeline or a cursor.
@@ -68,7 +66,6 @@ pub async fn route_request(
         request.extensions_mut().insert(session);
     }
     if request.method() == Method::POST
-        && !state.is_between_incarnations
         && let Some(endpoint) = find_stream_endpoint(request.uri().path())
     {
         return hrana::handle_stream_request(state, endpoint, request).await;

@@ -65,6 +65,7 @@ pub async fn upgrade_connection(
     State(state): State<Arc<ServerState>>,
     mut request: Request,
 ) -> Result<Response, ApiError> {
+    state.check_incarnation()?;
     let mut response = create_response_with_body(&request, Body::empty).map_err(|error| {
         ApiError::from_invalid_request(format!(
             "this path serves Hrana over WebSocket; for HTTP, POST to v2/pipeline below it ({error})"

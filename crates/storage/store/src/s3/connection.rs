@@ -14,18 +14,17 @@ use http::{Request, Response, Uri};
 use http_body_util::BodyExt;
 use http_body_util::combinators::UnsyncBoxBody;
 use hyper::client::conn::http1;
-use hyper_rustls::MaybeHttpsStream;
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::TokioIo;
-use rustls::ClientConfig;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt};
 
@@ -33,7 +32,7 @@ use super::dns::CachingResolver;
 use super::handshakes::HandshakeLimit;
 use crate::ConnectionCheck;
 
-/// For each of TCP, the wait for other handshakes, TLS and the `ConnectionCheck`.
+/// For each of the wait for other handshakes, TCP with TLS, and the `ConnectionCheck`.
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A paced upload may take minutes, but its peer acknowledges what it has received.
 const ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -45,15 +44,10 @@ type Driver = http1::Connection<MaybeHttpsStream<TokioIo<TcpStream>>, RequestBod
 pub(super) struct Connector {
     /// With an explicit port, which a proxy needs.
     origin: Uri,
-    tcp: TcpConnector,
-    tls: Option<TlsClient>,
+    streams: HttpsConnector<TcpConnector>,
+    /// `None` without TLS.
+    handshake_limit: Option<HandshakeLimit>,
     check: Option<ConnectionCheck>,
-}
-
-struct TlsClient {
-    connector: TlsConnector,
-    server_name: ServerName<'static>,
-    limit: HandshakeLimit,
 }
 
 impl Connector {
@@ -83,16 +77,9 @@ impl Connector {
                 TcpConnector::new(tunnel.map_err(BoxError::from))
             }
         };
-        let tls = match endpoint.scheme() {
-            "https" => Some(TlsClient {
-                connector: Arc::new(create_tls_config(ca_bundle)?).into(),
-                server_name: host.trim_matches(['[', ']']).to_owned().try_into()?,
-                limit: HandshakeLimit::default(),
-            }),
-            // A container may lack the system's certificates.
-            _ => None,
-        };
-        Ok(Self { origin, tcp, tls, check })
+        let uses_tls = endpoint.scheme() == "https";
+        let streams = (tcp, create_tls_config(uses_tls, ca_bundle)?).into();
+        Ok(Self { origin, streams, handshake_limit: uses_tls.then(HandshakeLimit::default), check })
     }
 
     /// After `cancellation`, it fails instead of waiting for other handshakes.
@@ -100,17 +87,16 @@ impl Connector {
         &self,
         cancellation: impl Future<Output = ()>,
     ) -> Result<Connection, BoxError> {
-        // The connector is always ready. An attempt that the network has lost delays no other.
-        let stream = run_step(self.tcp.clone().call(self.origin.clone())).await?;
-        let stream = match &self.tls {
-            None => MaybeHttpsStream::Http(stream),
-            Some(TlsClient { connector, server_name, limit }) => {
-                let handshake = async {
-                    run_step(connector.connect(server_name.clone(), TokioIo::new(stream))).await
-                };
+        // Both connectors are always ready.
+        let handshake = async { run_step(self.streams.clone().call(self.origin.clone())).await };
+        let stream = match &self.handshake_limit {
+            None => handshake.await?,
+            Some(limit) => {
                 let cancellation = timeout(CONNECT_TIMEOUT, cancellation).map(drop);
-                let stream = limit.run_handshake(handshake, cancellation).await;
-                stream.ok_or_else(describe_timeout)??.into()
+                limit
+                    .run_handshake(handshake, cancellation)
+                    .await
+                    .ok_or_else(describe_timeout)??
             }
         };
         if let Some(check) = &self.check {
@@ -132,10 +118,14 @@ fn describe_timeout() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, format!("no connection within {CONNECT_TIMEOUT:?}"))
 }
 
-fn create_tls_config(ca_bundle: Option<&[u8]>) -> Result<ClientConfig, BoxError> {
+/// Without `uses_tls`, it does not load the system's certificates, which a container may lack.
+fn create_tls_config(uses_tls: bool, ca_bundle: Option<&[u8]>) -> Result<ClientConfig, BoxError> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder = ClientConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()?;
+    if !uses_tls {
+        return Ok(builder.with_root_certificates(RootCertStore::empty()).with_no_client_auth());
+    }
     let roots: Vec<_> =
         CertificateDer::pem_slice_iter(ca_bundle.unwrap_or_default()).collect::<Result<_, _>>()?;
     let verifier: Arc<dyn ServerCertVerifier> =
