@@ -29,4 +29,5 @@ A failed statement, a script, 4 MiB or 1,000 statements end the record. A compar
 The first three runs suggested that Optuna has no real conflict, which was wrong. Two first trials both find no earlier value of a parameter, and both insert one. No serial order allows that, so only a lock before
 the read avoids the error. A guess at which reads lead to a write has no history at the first trial. A lock for every read after a recent write, or after an empty result, would make readers wait for writers, and would need
 the server to take it back from an idle session. Neither was built. `IMMEDIATE` as the default would break programs that work today, so it is a parameter of the URL.
+In later runs of 60 trials, the default lost one trial in 6 of 12, and `?isolation_level=IMMEDIATE` none in 3.
 `test_workers_that_both_find_no_row_insert_their_own` is the expected failure.

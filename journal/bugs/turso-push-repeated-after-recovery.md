@@ -6,3 +6,4 @@
 - **Fix.** The recovery runs the same SQL on the archive's pages ([design](../turso-push.md#recoveries)).
 - **Test.** `earlier_state_keeps_the_progress_of_turso_replicas` in `crates/flotilla/tests/commands/archive.rs`.
 - **Cost.** With `--timestamp`, a recovery reads the schema of each database that has changed since. One whose progress differs gets one more commit.
+  For 3,000 small databases on the test store, of which 2,000 had pushed since, one run took 0.86 s instead of 0.47 s.
