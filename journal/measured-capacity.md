@@ -60,3 +60,22 @@ At 2,000 commits a second each, the six refused a sixth. Each row is one run, of
 So the target is missed there. A node of one core uses 0.6 of it at a quarter of its highest rate, for its batches and imports. And a takeover takes all that is left for 3-10 s: jobs waited 6-130 ms for the processor.
 That is also what stands in the way of the other databases' p99 of 25 ms. They send two thirds of all commits, and the median of all was 67-1,500 ms in the second and third seconds.
 Standbys now wait for 5 s on such a node, which was not measured by itself.
+
+## Both limits in the simulator
+
+Two scenarios put the skewed load of the limited links on the simulator's processors, and are expected to fail. Each job takes the same time there, five times that of a real commit, and tasks take none.
+
+**`zone-loss-at-peak-load`.** Six nodes use 45% of their cores, with caches below their data. A zone is lost just as one survivor loses 40% of its core, so the four need 75% of what they have.
+Two seeds pass without that survivor's loss. With it, one refused 22 commits, and in the other the longest took 5.8 s.
+
+- That node gets an equal share of the orphans, and needs 112% of its core. Its first shard leaves after 5.6 s, since the evidence starts at the last claim.
+- Databases take turns, so the busiest one has the whole backlog. It waits for seconds when the node is one second behind, and its queue then refuses.
+- Other processes take what the node leaves, so its measured share is what it uses. In one seed, three reliefs lowered that to 0.44, and the node was drained as starved: a reaction to its own reaction.
+  The waits that keep it going are 2 ms, which jobs of 2.5 ms reach far below saturation. So real nodes may stop sooner.
+
+Counting the evidence twice or three times while other processes have a quarter of the processor was tried, and undone. All 6 seeds failed with each, with up to 1,332 refused commits, most of them until the end of the run.
+Earlier relief alone therefore does not help. The next thing to try is a share that is measured only while the node's queue is long.
+
+**`starved-node-at-peak-load`.** With cores of constant speed, the peers refused nothing at 85, 88 or 91% (2, 4 and 4 seeds). So that utilization alone is not the cause.
+With speeds that vary by 30% in periods of 5 s, as a core's did between the real runs, all 4 seeds refused 48-619 of 54,000 commits, and the longest took 10 s. Each slow period adds only half a second of backlog, which again falls on the busiest database.
+That the real refusals had this cause is a guess.

@@ -417,6 +417,23 @@ proptest! {
     }
 
     #[test]
+    fn catalog_entry_of_a_record_is_optional(layer_count in 0..40usize, position: usize, mask: u8) {
+        let mut entry = create_manifest().databases.remove(0);
+        entry.layers = vec![entry.layers[0]; layer_count];
+        let record = Record { change: Change::Unchanged, ..create_records().remove(0) };
+        let mut bytes = record.encode_with_catalog_entry(&entry).to_vec();
+        prop_assert_eq!(Record::decode_catalog_entry(&record.encode()), Ok(None));
+        prop_assert_eq!(Record::decode_catalog_entry(&bytes), Ok(Some(entry)));
+        prop_assert_eq!(Record::decode(&bytes), Ok(record.clone()));
+        let position = position % bytes.len();
+        bytes[position] ^= mask;
+        if let Ok(Some(entry)) = Record::decode_catalog_entry(&bytes) {
+            let bytes = record.encode_with_catalog_entry(&entry);
+            prop_assert_eq!(Record::decode_catalog_entry(&bytes), Ok(Some(entry)));
+        }
+    }
+
+    #[test]
     fn diff_reproduces_the_page_only_on_its_base(
         base in generate_page(),
         edits in prop::collection::vec((0..512usize, 0..80usize, any::<u8>()), 0..6),

@@ -106,7 +106,7 @@ async fn run_loaded_cluster(
 }
 
 impl Cluster {
-    fn set_processor(&self, index: usize, profile: ProcessorProfile) {
+    pub(super) fn set_processor(&self, index: usize, profile: ProcessorProfile) {
         self.machines[index].get_process().expect("the node runs").platform.set_processor(profile);
     }
 

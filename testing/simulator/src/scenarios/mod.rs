@@ -455,6 +455,10 @@ pub enum Scenario {
     TakeoverBesideHangingUploads,
     /// A node dies while its successor prepares moves of its shards.
     TakeoverBesideRefill,
+    /// A zone is lost at peak load with full caches, beside a survivor that lacks a part of its processor.
+    ZoneLossAtPeakLoad,
+    /// Two nodes need 85% of their processors once they have the load of a starved one.
+    StarvedNodeAtPeakLoad,
     /// A revoked token continues its transaction at a live owner.
     ReadAfterRevocation,
     /// The same at an owner that was replaced while its clock stood still. It fails, which is a known issue.
@@ -1076,6 +1080,8 @@ impl Scenario {
             Self::TransfersOfKilledNode => abandoned_work::run_transfers_of_killed_node().await,
             Self::TakeoverBesideAbandonedScans => busy_successor::run_beside_scans().await,
             Self::TakeoverBesideHangingUploads => busy_successor::run_beside_uploads().await,
+            Self::ZoneLossAtPeakLoad => limited_links::peak_load::run_zone_loss().await,
+            Self::StarvedNodeAtPeakLoad => limited_links::peak_load::run_starved_node().await,
             Self::TakeoverBesideRefill => busy_successor::run_beside_refill().await,
             Self::TakeoverBesideAbandonedFetches => {
                 abandoned_work::run_takeover_beside_abandoned_fetches().await

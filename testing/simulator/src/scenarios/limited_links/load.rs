@@ -43,6 +43,8 @@ pub struct LoadConfig {
     pub link_ratio: f64,
     /// Three log buckets, and a main bucket of 40-60 ms.
     pub has_zones: bool,
+    /// Replaces the default, which holds all databases.
+    pub disk_cache_bytes: Option<u64>,
 }
 
 impl LoadConfig {
@@ -63,6 +65,8 @@ impl LoadConfig {
             ClusterConfig::new(self.node_count, shard_count, self.node_count).without_history();
         config.node.max_backlog_bytes /= self.scale_divisor as u64;
         config.node.memory_cache_bytes /= self.scale_divisor as u64;
+        config.node.disk_cache_bytes =
+            self.disk_cache_bytes.unwrap_or(config.node.disk_cache_bytes);
         if self.scales_base_load {
             config.node.base_load /= self.scale_divisor as u32;
         }

@@ -6,6 +6,7 @@ mod dataset;
 mod fault_sequence;
 mod full_cache;
 mod load;
+pub mod peak_load;
 pub mod takeover_times;
 
 use std::time::Duration;
@@ -32,6 +33,7 @@ const SCALED_LOAD: LoadConfig = LoadConfig {
     scales_base_load: true,
     link_ratio: 2.0,
     has_zones: false,
+    disk_cache_bytes: None,
 };
 /// Most of a snapshot period, so that the backlog is near its steady size.
 const TIME_BEFORE_FAULT: Duration = Duration::from_secs(35);

@@ -26,6 +26,7 @@ const STANDARD_LOAD: LoadConfig = LoadConfig {
     scales_base_load: true,
     link_ratio: 2.3,
     has_zones: false,
+    disk_cache_bytes: None,
 };
 /// A snapshot period, so that the backlog has its steady size.
 const TIME_BEFORE_FAULT: Duration = Duration::from_secs(50);
