@@ -17,5 +17,11 @@ They stay exempt until they are in segments. Later records have the usual sixth.
 
 **Tests.** The scenario `commits-during-main-outage`, which was an expected failure. `commits-after-main-outage` has outages of all requests and of writes only, checks that the limit returns for later records, and then kills the node.
 
-**Cost.** A node that dies during or just after a long outage leaves up to half of the budget in slots, so its seal takes up to three times as long as before.
+**Cost.** A node that dies during or just after a long outage can leave most of its budget in slots, and its sealer holds those in memory, outside every pool.
+On real processes, a kill after 35 s of an outage, with 502 MiB of backlog, first stopped that node's databases for 17.5 s. Without a kill, no commit took over 0.3 s.
+
+The seal took 14.3 s of that. It waited ten round trips for the listing of the slots, and then dropped it, and found them 64 at a time. It now uses a late listing too.
+The same kill then took 5.2 s, with a seal of 3.8 s, in one run of a debug build on a saturated machine. `takeover-after-main-outage` has a minute of small commits, and went from 5.5 to 2.9 s.
+A limited link needs longer, by the bound in `docs/takeover.md`.
+
 If the main bucket refuses only segments, and to all nodes, writes still wait at a sixth.

@@ -4,6 +4,7 @@
 //! with a range for each, the owner could pass the seals of a bucket that lags.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -167,39 +168,57 @@ impl Resolver {
         // The listing only saves round trips: it may be incomplete, and the owner may still be writing.
         let timeout =
             buckets.select_quorum_value(Store::get_typical_latency) * LISTING_TIMEOUT_ROUND_TRIPS;
-        let listing = list_slots(buckets, self.target, record.first_slot, false);
-        let listed_slots =
-            runtime.run_with_timeout(timeout, listing).await.unwrap_or_default().slots;
-        let is_listed_batch =
-            |slot: Slot| listed_slots.get(&slot).is_some_and(|listed| is_batch_size(listed.size));
-        let mut last_batch_slot = listed_slots.keys().copied().rfind(|slot| is_listed_batch(*slot));
-        let resolve_all = async |slots: Vec<Slot>, first_seal_slot: Slot| {
-            // The seals come first, so that an owner that still writes is stopped.
-            let resolutions = stream::iter(slots.into_iter().rev()).map(|slot| {
-                let (resolver, listed) = (self.clone(), listed_slots.get(&slot).copied());
-                let is_skipped = is_mutated(Mutation::SkipUnresolvedSlots)
-                    && listed.is_none()
-                    && slot < first_seal_slot;
-                runtime.run_on(Pool::Background, async move {
-                    match is_skipped {
-                        true => Ok((slot, SlotObject::SEAL)),
-                        false => {
-                            Ok::<_, ObjectError>((slot, resolver.resolve_slot(slot, listed).await?))
+        let (resolver, first_slot) = (self.clone(), record.first_slot);
+        let listing = runtime.run_until_dropped(Pool::Background, async move {
+            list_slots(&resolver.buckets, resolver.target, first_slot, false).await.slots
+        });
+        let mut listing = pin!(listing.fuse());
+        let mut listed_slots =
+            runtime.run_with_timeout(timeout, &mut listing).await.unwrap_or_default();
+        let resolve_all =
+            async |slots: Vec<Slot>,
+                   first_seal_slot: Slot,
+                   listed_slots: &BTreeMap<Slot, ListedSlot>| {
+                // The seals come first, so that an owner that still writes is stopped.
+                let resolutions = stream::iter(slots.into_iter().rev()).map(|slot| {
+                    let (resolver, listed) = (self.clone(), listed_slots.get(&slot).copied());
+                    let is_skipped = is_mutated(Mutation::SkipUnresolvedSlots)
+                        && listed.is_none()
+                        && slot < first_seal_slot;
+                    runtime.run_on(Pool::Background, async move {
+                        match is_skipped {
+                            true => Ok((slot, SlotObject::SEAL)),
+                            false => Ok::<_, ObjectError>((
+                                slot,
+                                resolver.resolve_slot(slot, listed).await?,
+                            )),
                         }
-                    }
-                })
-            });
-            resolutions.buffer_unordered(MAX_CONCURRENT_SLOTS).try_collect::<BTreeMap<_, _>>().await
-        };
-        // A batch usually repeats the entries of the previous one, so every second batch is read at first.
-        let is_deferred = |slot: &Slot| {
-            *slot > record.first_slot
-                && slot.0 % 2 == 1
-                && (*slot - 1).iterate_until(*slot + 2).all(is_listed_batch)
-        };
+                    })
+                });
+                resolutions
+                    .buffer_unordered(MAX_CONCURRENT_SLOTS)
+                    .try_collect::<BTreeMap<_, _>>()
+                    .await
+            };
+        let mut last_batch_slot = None;
         let (mut objects, mut deferred_slots, mut next_slot) =
             (BTreeMap::new(), Vec::new(), record.first_slot);
         loop {
+            // The listing of a long log, as after an outage of the main bucket, is late and saves the most.
+            if let Some(slots) = listing.as_mut().now_or_never() {
+                listed_slots = slots;
+            }
+            let is_listed_batch = |slot: Slot| {
+                listed_slots.get(&slot).is_some_and(|listed| is_batch_size(listed.size))
+            };
+            // A batch usually repeats the entries of the previous one, so every second batch is read at first.
+            let is_deferred = |slot: &Slot| {
+                *slot > record.first_slot
+                    && slot.0 % 2 == 1
+                    && (*slot - 1).iterate_until(*slot + 2).all(is_listed_batch)
+            };
+            let last_listed_slot = listed_slots.keys().copied().rfind(|s| is_listed_batch(*s));
+            last_batch_slot = last_batch_slot.max(last_listed_slot);
             let first_seal_slot =
                 last_batch_slot.map_or(Slot::ZERO, |slot| slot + 1).max(record.first_slot);
             let seal_count =
@@ -211,13 +230,13 @@ impl Resolver {
             let slots = std::mem::replace(&mut next_slot, end_slot).iterate_until(end_slot);
             deferred_slots.extend(slots.clone().filter(is_deferred));
             let slots = slots.filter(|slot| !is_deferred(slot)).collect();
-            objects.extend(resolve_all(slots, first_seal_slot).await?);
+            objects.extend(resolve_all(slots, first_seal_slot, &listed_slots).await?);
             let last_batch =
                 objects.iter().rfind(|(_, object)| object.content != Some(SlotContent::Seal));
             last_batch_slot = last_batch_slot.max(last_batch.map(|(slot, _)| *slot));
         }
         let needed_slots = select_needed_slots(&objects, deferred_slots, record.segmented_lsn);
-        objects.extend(resolve_all(needed_slots, Slot::ZERO).await?);
+        objects.extend(resolve_all(needed_slots, Slot::ZERO, &listed_slots).await?);
         for (slot, _) in objects.iter().filter(|(_, object)| object.content.is_none()) {
             tracing::error!("object {} is damaged", format_slot_key(self.target, *slot));
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flotilla_checker::OperationKind;
+use flotilla_format::keys::LOG_PREFIX;
 use futures::future::join_all;
 
 use super::script::{measure_duration, require_duration, run_script};
@@ -96,6 +97,31 @@ pub async fn run_commits_after_outage() -> Result<(), Failure> {
         cluster.machines[0].kill();
         held_segments.discard_messages();
         cluster.start_machines(1).await
+    })
+    .await
+}
+
+/// An outage leaves a minute of slots outside segments, whose listing takes many requests. Their owner then dies.
+pub async fn run_takeover_after_outage() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 2, 1).with_zones(), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        let outage = cluster
+            .intercept_store(Phase::Request, Effect::Fail, |request| request.bucket.is_none());
+        for _ in 0..15_000 {
+            let write = cluster.run_operation(Target::Only(owner.index), OperationKind::Write, 0);
+            cluster.add_pending_operations(write);
+            sleep(Duration::from_millis(4)).await;
+        }
+        cluster.wait_for_pending_operations().await;
+        let delay = Effect::Delay(Duration::from_secs(1));
+        let _slow_listings = cluster.intercept_store(Phase::Request, delay, |request| {
+            request.is_request_for(Method::List, LOG_PREFIX)
+        });
+        owner.machine.kill();
+        drop(outage);
+        let (result, duration) = measure_duration(cluster.write_all_databases(Target::Any)).await;
+        result?;
+        require_duration("the takeover", duration, MAX_WAIT)
     })
     .await
 }

@@ -337,6 +337,8 @@ pub enum Scenario {
     CommitsDuringMainOutage,
     /// Commits continue while the records of such an outage are uploaded.
     CommitsAfterMainOutage,
+    /// A node dies at the end of such an outage, with a minute of slots.
+    TakeoverAfterMainOutage,
     /// A request kills each owner that executes it.
     CrashingRequest,
     /// A third of the nodes lose power at once.
@@ -1025,6 +1027,7 @@ impl Scenario {
                 main_outage::run_imbalance_during_write_outage().await
             }
             Self::CommitsDuringMainOutage => main_outage::run_commits_during_outage().await,
+            Self::TakeoverAfterMainOutage => main_outage::run_takeover_after_outage().await,
             Self::CommitsAfterMainOutage => main_outage::run_commits_after_outage().await,
             Self::JoinBesideCursors => cursors::run_join_beside_cursors().await,
             Self::CrashingRequest => retries::run_crashing_request().await,

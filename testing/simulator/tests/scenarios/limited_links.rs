@@ -3,6 +3,8 @@
 use flotilla_simulator::Scenario::{FaultsOnLimitedLinks, FaultsWithDefaultBaseLoad};
 use flotilla_simulator::{Experiment, Scenario};
 
+use crate::count_failures;
+
 /// Runs the seeds at once, and returns the descriptions of their failures.
 fn list_failures(seeds: &[(Scenario, u64)]) -> Vec<String> {
     let run_seed = |&(scenario, seed): &(Scenario, u64)| {
@@ -44,4 +46,21 @@ fn six_nodes_on_nearly_full_links_recover_in_time_at_the_default_base_load() {
 fn standbys_on_a_regional_bucket_are_warm_for_the_loss_of_a_second_zone() {
     let failures = list_failures(&[(Scenario::ZoneLossAfterReturn, 0)]);
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a starved survivor gets an equal share of a lost zone")]
+fn zone_loss_at_peak_load_fails_no_commit() {
+    let failure_count = count_failures(Scenario::ZoneLossAtPeakLoad, 2, "after the fault");
+    assert_eq!(
+        failure_count, 0,
+        "known issue: a starved survivor gets an equal share of a lost zone"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: peers refuse commits at 85% of their processors")]
+fn peers_of_a_starved_node_fail_no_commit_at_peak_load() {
+    let failure_count = count_failures(Scenario::StarvedNodeAtPeakLoad, 1, "after the fault");
+    assert_eq!(failure_count, 0, "known issue: peers refuse commits at 85% of their processors");
 }

@@ -2,7 +2,7 @@
 
 use flotilla_simulator::Scenario;
 
-use crate::{assert_seeds_pass, count_failures};
+use crate::assert_seeds_pass;
 
 #[test]
 fn takeover_from_a_full_node_of_an_older_release_waits_for_no_snapshot() {
@@ -31,18 +31,6 @@ fn takeover_waits_for_no_move() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a starved survivor gets an equal share of a lost zone")]
-fn zone_loss_at_peak_load_fails_no_commit() {
-    let failure_count = count_failures(Scenario::ZoneLossAtPeakLoad, 2, "after the fault");
-    assert_eq!(
-        failure_count, 0,
-        "known issue: a starved survivor gets an equal share of a lost zone"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: peers refuse commits at 85% of their processors")]
-fn peers_of_a_starved_node_fail_no_commit_at_peak_load() {
-    let failure_count = count_failures(Scenario::StarvedNodeAtPeakLoad, 2, "after the fault");
-    assert_eq!(failure_count, 0, "known issue: peers refuse commits at 85% of their processors");
+fn takeover_after_an_outage_of_the_main_bucket_takes_at_most_5_s() {
+    assert_seeds_pass(Scenario::TakeoverAfterMainOutage, 1);
 }
