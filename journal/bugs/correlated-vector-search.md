@@ -13,5 +13,5 @@
 **Cost.** As in 0.4.1, a search whose argument is a column can become the inner loop of a filtered table.
 
 **A later twin.** A search in a correlated subquery, such as `EXISTS`, ran for each outer row, even with constant arguments. Its cursor stays open between those rows, so it now keeps up to 4,096 results,
-and repeats them while the arguments are equal. An `UPDATE` with such a subquery therefore sees the neighbours from before its own changes.
+and repeats them while the arguments are equal and no trigger has changed a row. An independent model tester found that the first version lacked the second condition.
 `search_with_constant_arguments_in_a_subquery_runs_once` was an expected failure, and `repeated_search_has_the_rows_of_its_arguments` covers unfinished and long results.

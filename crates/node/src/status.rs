@@ -79,7 +79,7 @@ impl Node {
 
     /// Returns this node's health and warnings.
     pub(crate) fn report_health(&self) -> (MemberHealth, Vec<String>) {
-        let is_ready = self.is_ready() && !self.has_only_unloadable_shards();
+        let is_ready = self.is_ready() && !self.is_isolated() && !self.has_only_unloadable_shards();
         let health = if is_ready { MemberHealth::Ready } else { MemberHealth::NotReady };
         (health, self.get_warnings().into_iter().map(String::from).collect())
     }

@@ -207,7 +207,9 @@ pub struct BrokenConnection {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot connect to {url}: {cause}; set FLOTILLA_URL or pass --url")]
+#[error(
+    "cannot connect to {url}: {cause}; set FLOTILLA_URL or pass --url, or SSL_CERT_FILE for a private certificate"
+)]
 pub struct ConnectError {
     url: String,
     cause: String,

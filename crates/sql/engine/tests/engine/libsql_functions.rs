@@ -362,4 +362,10 @@ fn repeated_search_has_the_rows_of_its_arguments() {
                  SELECT ifnull((SELECT id FROM vector_top_k('by_embedding', json_array(target), row_count)
                      WHERE CAST(id AS INTEGER) > skipped_count), '-') FROM searches";
     assert_eq!(client.execute(query), "1;3;-;2;4;5000;5000;4501");
+    client.execute_all(&[
+        "CREATE TABLE picks AS SELECT 0 AS name FROM generate_series(1, 3)",
+        "CREATE TRIGGER consume AFTER UPDATE ON picks BEGIN DELETE FROM documents WHERE name = CAST(new.name AS TEXT); END",
+        "UPDATE picks SET name = (SELECT id FROM vector_top_k('by_embedding', '[0]', 1) WHERE id + 0 > picks.name)",
+    ]);
+    assert_eq!(client.execute("SELECT name FROM picks"), "1;2;3");
 }

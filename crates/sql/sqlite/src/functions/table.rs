@@ -54,6 +54,8 @@ struct Cursor {
     /// `None` after an error.
     rows: Option<Box<dyn Rows>>,
     has_row: bool,
+    /// The connection's total when `rows` were opened. A trigger's change raises it.
+    change_count: i64,
     /// The number of the current row, from 1.
     row_number: i64,
     /// Copies, or null.
@@ -84,7 +86,13 @@ impl Cursor {
 
     /// Moves to the first row of `call`. It reuses the rows of an equal previous call, if the function keeps them.
     fn start_scan(&mut self, function: &TableFunction, call: &Call) -> CallResult<()> {
-        if !(self.rows.as_mut().is_some_and(|rows| rows.rewind()) && self.has_arguments(call)?) {
+        // SAFETY: The handle is open during the call.
+        let change_count = unsafe { ffi::sqlite3_total_changes64(call.handle) };
+        let is_unchanged = std::mem::replace(&mut self.change_count, change_count) == change_count;
+        if !(is_unchanged
+            && self.rows.as_mut().is_some_and(|rows| rows.rewind())
+            && self.has_arguments(call)?)
+        {
             self.reset();
             for index in 0..call.get_argument_count() {
                 // SAFETY: The argument is valid during the call.
@@ -220,8 +228,14 @@ unsafe extern "C" fn open_cursor(
     output: *mut *mut ffi::sqlite3_vtab_cursor,
 ) -> c_int {
     let base = ffi::sqlite3_vtab_cursor { pVtab: table };
-    let cursor =
-        Cursor { base, rows: None, has_row: false, row_number: 0, arguments: Default::default() };
+    let cursor = Cursor {
+        base,
+        rows: None,
+        has_row: false,
+        change_count: 0,
+        row_number: 0,
+        arguments: Default::default(),
+    };
     // SAFETY: `output` is writable.
     unsafe { output.write(Box::into_raw(Box::new(cursor)).cast()) };
     ffi::SQLITE_OK
