@@ -129,6 +129,7 @@ impl Node {
             self.remove_unused_replicas();
             self.remove_unused_working_sets();
             self.context.store.export_gauges();
+            self.context.page_store.report_store_latency();
             let usage = self.context.page_store.get_usage();
             metrics::gauge!("flotilla_cache_memory_bytes").set(usage.memory_bytes as f64);
             metrics::gauge!("flotilla_cache_disk_bytes").set(usage.disk_bytes as f64);

@@ -60,6 +60,10 @@ impl CacheDevice for CacheFile {
         }
     }
 
+    fn set_store_latency(&self, latency: Duration) {
+        self.read_latency.set_store_latency(latency);
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_extents(bytes.to_vec(), vec![(offset, 0..bytes.len())])
     }

@@ -35,6 +35,8 @@ const MAX_INDEX_EIGHTHS: u64 = 3;
 const DECODED_EIGHTHS: u64 = 6;
 /// Their division is computed again once this fraction of their memory is in new indexes.
 pub(crate) const RESIZE_DIVISOR: u64 = 128;
+/// Even an idle node gets a response from the store each second.
+const MAX_SILENT_TIME: Duration = Duration::from_millis(1500);
 /// For about 10,000 databases.
 const MISS_HISTORY_BYTES: u64 = 1 << 20;
 /// With less, prefetched blocks evict each other, and without a disk every page costs a fetch.
@@ -184,6 +186,16 @@ impl PageStore {
     /// Returns whether new blocks evict others. Replaced layers keep freeing a part of the disk.
     pub(crate) fn is_disk_full(&self) -> bool {
         self.disk_cache.get_used_bytes() >= self.disk_cache.capacity_bytes / 2
+    }
+
+    /// Call it about once a second. See `CacheDevice::set_store_latency`.
+    pub fn report_store_latency(&self) {
+        let silent_time =
+            self.store.get_runtime().get_elapsed_time(self.store.get_last_success_time());
+        let is_serving = silent_time < MAX_SILENT_TIME && !self.store.is_throttled();
+        let latency =
+            if is_serving { self.store.get_typical_read_latency() } else { Duration::MAX };
+        self.disk.device.set_store_latency(latency);
     }
 
     /// Returns the bytes in use in memory and on disk.

@@ -2,6 +2,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 /// An offset in the device, and the range of a buffer that belongs there.
 pub type Extent = (u64, Range<usize>);
@@ -16,6 +17,9 @@ pub trait CacheDevice: Send + Sync + 'static {
     fn write_extents(&self, bytes: Vec<u8>, extents: Vec<Extent>) -> io::Result<()> {
         extents.into_iter().try_for_each(|(offset, range)| self.write_at(&bytes[range], offset))
     }
+
+    /// Sets the time in which the store serves a read instead. A slower device may refuse its reads.
+    fn set_store_latency(&self, _latency: Duration) {}
 }
 
 impl CacheDevice for File {
