@@ -139,12 +139,12 @@ def report_commits(commits: list[Commit], faults: list[tuple[float, float]]) -> 
     return not failures
 
 
-def run_tenants(nodes: list[Node], duration_s: float, max_bytes: int) -> bool:
+def run_tenants(nodes: list[Node], heavy_node: Node, duration_s: float, max_bytes: int) -> bool:
     """Returns whether the run has passed."""
     light_tenants = [
         t for t, _ in itertools.islice(create_tenants(nodes, "light"), LIGHT_TENANT_COUNT)
     ]
-    tenants = (t for t, owner in create_tenants(nodes, "heavy") if owner == nodes[0].peer_address)
+    tenants = (t for t, owner in create_tenants(nodes, "heavy") if owner == heavy_node.peer_address)
     context, runs = multiprocessing.get_context("fork"), []
     for load, tenant in list(zip(LOADS, tenants)):
         receiver, sender = context.Pipe(duplex=False)
@@ -173,6 +173,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--memory-gb", type=int, default=4)
+    parser.add_argument(
+        "--forwarded", action="store_true", help="another node owns the heavy databases"
+    )
     parser.add_argument("--duration-s", type=float, default=600)
     parser.add_argument(
         "--node-wrapper", default="", help="such as 'systemd-run --scope -p MemoryMax=2G'"
@@ -188,7 +191,10 @@ def main() -> None:
         run_cluster(binary, directory, 3, flags, arguments.node_wrapper) as nodes,
     ):
         time.sleep(SETTLING_TIME_S)
-        has_passed = run_tenants(nodes, arguments.duration_s, arguments.memory_gb * 10**9)
+        heavy_node = nodes[1 if arguments.forwarded else 0]
+        has_passed = run_tenants(
+            nodes, heavy_node, arguments.duration_s, arguments.memory_gb * 10**9
+        )
     sys.exit(0 if has_passed else 1)
 
 

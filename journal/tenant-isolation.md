@@ -89,3 +89,16 @@ to 3,500 on one core, probably because its blocked connections stopped the gener
 receiving costs a fraction `f` of a commit, twice the capacity leaves at most `(1 - 2f) / (1 - f)` of the
 throughput, so 90% needs `f` under 0.09. None of this was measured on an idle machine.
 [interference.md](interference.md) continues with a new node-wide detector and smaller memory pools.
+
+## All hostile loads at once
+
+`bench/hostile_tenants.py` ran for ten minutes on three nodes, with a stall of 8 s and a kill, before and after the fix of [forwarded pulls](bugs/pulls-exceed-memory.md). Each row is one run of a release build.
+No node was in a memory cgroup, so the kernel's memory for sockets and files was not counted. The machine had a load average of 70-150 on 32 cores, so the p99 says nothing about the target of 50 ms.
+
+| Build | `--memory` | Peak resident size of node 0; node 1 | Failed commits of light tenants | Their p99 outside the faults |
+|---|---|---|---|---|
+| Before | 2GB | 1.08; **11.9 GB** | **11,691** of 101,681 | 110 ms |
+| Before | 4GB | 1.37; **4.01 GB** | **84** of 113,590 | 81 ms |
+| After | 2GB | 1.18; 0.36 GB | 0 of 108,408 | 116 ms |
+| After | 4GB | 1.56; 0.68 GB | 0 of 106,368 | 107 ms |
+| After, `--forwarded`, 8 minutes | 2GB | 1.48; 0.73 GB | 0 of 84,907 | 119 ms |
