@@ -44,6 +44,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 
 - [Failure detection](failure-detection.md)
 - [One failure rule](one-failure-rule.md)
+- [Each partial fault, with and without a kill](fault-matrix.md)
+- [The quarantine of what aborts a node](quarantine.md)
 - [Faults of the environment](shared-faults.md)
 - [Takeover](takeover.md)
 - [Where a takeover's time goes](takeover-time.md)
@@ -60,6 +62,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [The request path: one pool for sockets and SQL](request-path.md)
 - [Structural changes of the request path, and what limits it](request-path-structure.md)
 - [Cursors that stream](streaming-cursors.md)
+- [Cursors and exports across moves](cursors-across-moves.md)
+- [What remains open about streams](streams-left-open.md)
 - [The commit path: roofline, profile and threads](commit-path.md)
 - [Threads, timers and connections on the commit path](threading.md)
 - [CPU per commit: a regression, and the compiler's share](cpu-per-commit.md)

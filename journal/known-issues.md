@@ -5,31 +5,24 @@
 | Bug | What was tried, and the test |
 |---|---|
 | Deleted last batches; an emptied log bucket; a copy with the original's name; an export without one log bucket | [deleted-last-batches.md](bugs/deleted-last-batches.md), [zones.md](zones.md), [bucket-generation.md](bucket-generation.md), [export-shows-pending-commit.md](bugs/export-shows-pending-commit.md) |
-| An undeclared copy with an archive of 0.5.0 | [copy-writes-to-the-archive.md](bugs/copy-writes-to-the-archive.md) |
 | Overload; a zone's loss at peak load; active data beyond the cache | [overload.md](overload.md), [fleet.md](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches), [full-cache.md](full-cache.md) |
-| A change by a wrong clock | [one-change-by-a-wrong-clock.md](bugs/one-change-by-a-wrong-clock.md) |
-| A recent fork; the archive after a takeover | [archive-completeness.md](archive-completeness.md) |
 | Defects of clients | [client-defects.md](client-defects.md), [replica-client-defects.md](replica-client-defects.md), [turso-push.md](turso-push.md), [turso-push-fails-on-dropped-objects.md](bugs/turso-push-fails-on-dropped-objects.md), [python-repeated-reads.md](python-repeated-reads.md) |
-| libSQL replicas of an older copy | [libsql-frame-numbers.md](libsql-frame-numbers.md). Only `repair` and a recovery raise `rollback_time_ms`. The adoption of a copy could, and so could an operator's option |
-| A resent write to a deleted database | [resent-write-commits-after-refusal.md](bugs/resent-write-commits-after-refusal.md) |
-| Tokens and clocks | [tokens-and-clocks.md](bugs/tokens-and-clocks.md). A non-author notes that read transactions could confirm each request, at a round trip each |
-| Outages of the main bucket | Not tried. Unsegmented records have a sixth of the budget. `commits-during-main-outage` |
-| Silent or replaced stores; handshakes | Not tried. `faults/silent_stores.rs`, `slow_store_gets_a_bounded_number_of_handshakes` |
-| Cursors | Not tried. `drain-beside-cursor`, `steady_slow_reader_gets_all_rows`, `cursor_returns_a_row_within_the_size_limit` |
+| libSQL replicas of an older snapshot | [libsql-frame-numbers.md](libsql-frame-numbers.md) |
+| Tokens and clocks | [tokens-and-clocks.md](bugs/tokens-and-clocks.md) |
+| Cursors and exports across moves; streams | [cursors-across-moves.md](cursors-across-moves.md), [streams-left-open.md](streams-left-open.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | An index that cannot be imported; imported full-text indexes of floats | [mixed-like-indexes.md](bugs/mixed-like-indexes.md), [stale-full-text-floats.md](bugs/stale-full-text-floats.md) |
-| Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](bugs/page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](bugs/late-duplicate-of-a-keyed-read.md) |
+| Keyed requests after an upgrade | [page-hash-collision.md](bugs/page-hash-collision.md) |
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](bugs/four-small-deviations.md) |
 | Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |
 | `ALTER COLUMN` beside orphans | [alter-column-violation-count.md](bugs/alter-column-violation-count.md), [alter-column-beside-many-orphans.md](bugs/alter-column-beside-many-orphans.md) |
 | Shedding after throttling | [slow-node-after-a-stall.md](bugs/slow-node-after-a-stall.md) |
-| A takeover after moves | Planned moves may fill half of the limit on inherited bytes, and only a snapshot frees it. Seed 17 of `takeover-behind-checkpoints` had such a move. `takeover-after-moves` forces one |
-| Hangs above 2 MiB, or of most requests | [one-failure-rule.md](one-failure-rule.md). Larger probes would fill a slow link, and any success ends a check |
+| The shared memory in a takeover | [takeover-waited-for-a-snapshot-after-moves.md](bugs/takeover-waited-for-a-snapshot-after-moves.md) |
+| A takeover by a slow successor | [claim-on-an-impaired-node.md](bugs/claim-on-an-impaired-node.md) |
 | Nearly full links | [hedges-on-a-full-link.md](bugs/hedges-on-a-full-link.md) |
 | The sum of the memory limits | [sum-of-memory-limits.md](bugs/sum-of-memory-limits.md) |
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](bugs/delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](bugs/websocket-commit-behind-waiting-requests.md) |
 | A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](bugs/delete-at-the-size-limit.md), [burst-of-transactions.md](bugs/burst-of-transactions.md) |
-| `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](bugs/alter-column-changes-stored-columns.md), [correlated-vector-search.md](bugs/correlated-vector-search.md) |
 | A revoked token's cursors | [revoked-tokens-on-idle-sockets.md](bugs/revoked-tokens-on-idle-sockets.md) |
 
 One commit in a million once failed outside a kill, on three nodes with links of 60 MB/s. Its cause is unknown, and it has not been reproduced.
@@ -42,14 +35,13 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
-- With a retention of 0s, moves once left gaps in the archive.
-- A copy whose original had deleted its log once lacked its last second without an error. `--adopt-log-stores` accepts an outdated copy without a warning.
-- A `repair` that gives up a deletion and a creation of one name may let the later tenant's external token open the earlier database.
-- With a long `--read-lease`, a sealed and isolated node may keep writing reports, and stop a starting node's archiver. A loss of the main bucket during a node's wait for the archive may leave its shards unarchived.
-- A SQLite export whose status was sent broke in 3 of 2,602 runs during drains, although the manual says that a transfer restarts.
+- A copy whose original had deleted its log once lacked its last second without an error.
+- With a long `--read-lease`, a sealed and isolated node may keep writing reports, and stop a starting node's archiver.
+- Two recoveries from 0.5.0's part of an archive exited with 4 without naming an incomplete database. One missing blob may block the restores of every database in its history step.
+- Hanging fetches of three or more databases can take all 480 permits for GETs for 30 s. If the main bucket refuses only segments, to all nodes, writes wait at a sixth of the budget.
+- Over TLS, an emptied log store may cause a storm of handshakes. One failed check of a retired log bucket counts its objects as deleted.
 - Loads of cold databases count as a burst of transfers, which may delay the detection of a slow link while the cache is full.
-- On MinIO, the PUTs of a starting node's probe were once reset for up to 57 s in a row, which delayed three starts.
-- The sweep of probes lists all of `log/` on S3 Express. If all GETs to one log store fail, a sealer can wait 3 s for its identity.
+- The sweep of probes lists all of `log/` on S3 Express.
 - A node whose backlog filled its link was once [fenced after a stall](bugs/slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
 - A token secret that was replaced under 0.2.0 is never recorded as retired.
 - After stalls on links of 1.8 times the demand, writes once waited 30 s while the links were not full. `is_fast` passes without samples, so a slow node may return while it ignores them.
@@ -66,11 +58,12 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Folder markers under `segments/ID/` may prevent a log's collection. In one run of 0.4.1 under random SQL, a node exited without a panic, and its exit status was not recorded.
 - At the standard load, 0.4.1 and 0.4.2 move up to 40 shards for balance, where 0.3.0 moved none. One of three runs with an outage of 8 s had a second takeover. Neither cause is known.
 - An update of a database with pages of 512 bytes took up to 128 s under faults before its `STATEMENT_TIMEOUT`.
-- Not tried: hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, a cloud store, TLS under faults, and the files in `deploy/` other than HAProxy's.
+- Not tried: hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, a cloud store, and the files in `deploy/` other than HAProxy's.
 
 **Resources**
 
 - An idle connection keeps about 92 KiB after a large request, so 32,768 could hold a node near its memory bound, where it also fails new health checks.
+- Under memory pressure, a tiny import once got 413 instead of 429. A waiting request takes about 40 KB, of which 5 are counted.
 - An evicted write keeps its write lock for up to 30 s. `db cancel` probably misses a `describe`. Replays may be charged to a rate limit.
 - Under memory pressure, a forwarded body over 2 MiB is sent again for 60 s instead of getting 429. A killed entry node may hold transfer slots for 300 s.
 - `silent-nodes.lua` cannot tell a full node from a frozen one over TLS. A Kubernetes Service still uses a node that reaches the store but no peer.
@@ -80,16 +73,14 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **SQL and clients**
 
-- Python's `libsql` once lost the writes of a script that left a `SAVEPOINT` open, also in 0.5.0. A child that matches its parent only by collation or affinity may block a Turso push of that parent's `DELETE`.
 - `ALTER COLUMN`'s guard ignores a full-text table whose content query fails, and a trigger that indexes only `typeof`.
 - Changing a `WITHOUT ROWID` key from `INT` to `REAL` once failed on another column's orphan. An inner stored JSON column was once quoted in an outer one after an upsert.
 - After a drop of a parent, each `RELEASE` scans the deferred keys. A `REGEXP` near its limit on case folding compiles for 2 s without a progress check.
-- Django's `executemany` outside `atomic()` once committed the rows after a failed one, and Django over WebSocket once lost a write.
+- Django over WebSocket once lost a write.
 - A Python connection with the admin token kept getting `BATON_INVALID` after its database was recreated. U+2028 in a text broke `turso-serverless`.
 - After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
 - Rust and Python report a refused cursor in a transaction as invalid JSON.
 - Deferred tokens of FTS4 can change `offsets` and `snippet`, and a condition on a compound query of mixed affinities can lose rows, also in 0.3.0. `EXCEPT` scans needlessly for two numeric affinities.
-- A WebSocket request with a pragma and `BEGIN` may time out before its `BEGIN`, after which queued statements autocommit.
 - `PRAGMA optimize` can fail under `query_only`. Transactions beyond 256 streams of a WebSocket get `STREAM_NOT_OPEN`. The npm package `libsql` fails a statement that was prepared before its transaction, as Rust does.
 - A join on `generate_series` may repeat it for each row. One FTS4 `snippet` with `NEAR`, `NOT` and a descending order differed from SQLite's. `text_upper('ß')` and empty search strings differ from sqlean.
 - `owner-fetch` does not repeat a response that breaks inside its body.

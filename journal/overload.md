@@ -64,6 +64,16 @@ The generator was up to 1.3 s late. With 500 databases that outgrew their cache 
 
 The first seconds have a p99 of 2-3 s, and then a dip in which the node refuses its backlog.
 
+### On a quiet machine
+
+`0131dae1` alternated three times with 0.5.0, without link-time optimization, with an overload of 40 s. The four cases ran side by side, each on eight cores of its own. [Performance](../docs/performance.md#overload) has the table.
+
+- With three retries at once, twice the capacity gave 39-49% against 67-71%, and both builds timed out.
+- No light request failed, where 0.5.0 failed up to three. Their p99 was 19-21 ms at 1.2 times (0.5.0: 53-113), and 49-119 ms at twice (74-94). **At four times it was 410-710 ms, against 69-107.**
+- 0.5.0 had 98% at twice the capacity only in the noisy runs above. It now reached 77-92% even at 1.2 times, so the closed loop probably overstates the rate that a node sustains beside its snapshots by about a quarter.
+  By the first two rows, a commit then costs about 220 µs and a refusal 50 µs, so refusing all of the excess at four times would take more than the core.
+- In one local run at four times, the node was no longer saturated after 16 s: it had 1,500 connections, and served 2,700 requests a second. The generator's requests probably expired in its pool as they were sent, and closed their connections. That was not confirmed.
+
 ## What failed
 
 | Option | Result |
