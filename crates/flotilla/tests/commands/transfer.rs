@@ -178,7 +178,8 @@ async fn transfers_survive_the_death_of_the_owner() {
     let mut piped_export =
         harness.spawn_command(&format!("db export {fork} - --format sqlite --url {url}"));
     let mut pipe = piped_export.stdout.take().unwrap();
-    pipe.read_exact(&mut [0; 100]).await.unwrap();
+    let mut piped_bytes = vec![0; 100];
+    pipe.read_exact(&mut piped_bytes).await.unwrap();
     let store = harness.cluster.get_store();
     let fault = Fault::new(FaultEffect::Hang)
         .with_caller(&owner.access_key_id)
@@ -201,14 +202,16 @@ async fn transfers_survive_the_death_of_the_owner() {
     let (mut response, mut request) = node.split();
     let mut first_byte = [0];
     // An owner that has the database in its cache downloads nothing.
-    let has_response = tokio::select! {
+    tokio::select! {
         _ = tokio::io::copy(&mut client, &mut request) => panic!("the export has ended before the kill"),
-        length = response.peek(&mut first_byte) => length.unwrap() > 0,
-        result = wait_until("the owner downloads a layer", check_download) => result.map(|()| false).unwrap(),
-    };
+        length = response.peek(&mut first_byte) => assert!(length.unwrap() > 0),
+        result = wait_until("the owner downloads a layer", check_download) => result.unwrap(),
+    }
     owner.kill();
-    tokio::io::copy(&mut pipe, &mut tokio::io::sink()).await.unwrap();
-    Outcome::wait_for_process(piped_export).await.expect_failure(1, "the export is incomplete");
+    pipe.read_to_end(&mut piped_bytes).await.unwrap();
+    Outcome::wait_for_process(piped_export).await.expect_success();
+    std::fs::write(harness.get_path("piped.db"), piped_bytes).unwrap();
+    harness.assert_equal_files("app.db", "piped.db");
     let relay_connections = async {
         loop {
             drop(tokio::io::copy_bidirectional(&mut client, &mut node).await);
@@ -220,7 +223,6 @@ async fn transfers_survive_the_death_of_the_owner() {
         outcome = Outcome::wait_for_process(file_export) => outcome,
         never = relay_connections => never,
     };
-    assert!(!has_response || outcome.stderr.contains("restarting it"), "{outcome:?}");
     outcome.expect_success();
     harness.assert_equal_files("app.db", "fork.db");
 }
