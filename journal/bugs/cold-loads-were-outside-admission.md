@@ -9,6 +9,8 @@
 | After a stall of 12 s, one-row statements failed with `STATEMENT_TIMEOUT` | The whole fetch counted as the statement's time | At most 500 ms of each does, so a scan of a slow store still times out | `stall_of_a_fetch_does_not_count_toward_the_statement_timeout` |
 
 The test of the second found another cause. At 20 fetches a second, some samples of 100 ms have no result, which looked like an outage and restarted the measurement of the growth. Such a sample is now skipped.
+Its later failures were its own: the node prefetched up to half of its databases, so it now has no disk cache. But their analysis showed that a new peak had to exceed the last by a sixteenth within 750 ms, which a steady growth does only in its first 12 s. So an overload that had been missed, or that followed a long outage, was never found.
+A step of 100 ms of work is now enough, also for a database's queue (`overload_is_found_behind_the_backlog_of_an_outage`).
 
 Admission had guessed that a database without recent requests needs a fetch. With cold loads counted, that guess would have refused every light tenant of a node whose store is slow, cached or not.
 So it is gone: such a request is refused at its load or at its first miss. Only a database's own recent misses still refuse it at arrival.

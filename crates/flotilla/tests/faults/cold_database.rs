@@ -97,7 +97,9 @@ async fn commit_on_cached_pages_does_not_wait_behind_cold_databases() -> Result<
 #[tokio::test(flavor = "multi_thread")]
 async fn growing_wait_for_cold_databases_causes_refusals() -> Result<()> {
     const DATABASE_COUNT: usize = 1500;
-    let cluster = start_cold_node(configure_cluster(1), DATABASE_COUNT).await?;
+    // With a disk cache, the node would prefetch an unknown part of them after its start.
+    let config = configure_cluster(1).with_node_flag("--disk-cache", "0");
+    let cluster = start_cold_node(config, DATABASE_COUNT).await?;
     let client = cluster.get_client(0);
     count_items(&client, 0).await?;
     let throttling = FaultEffect::RateLimit { requests_per_second: 20 };

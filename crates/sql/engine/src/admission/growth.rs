@@ -13,6 +13,10 @@ const MAX_GROWTH_TIME: Duration = Duration::from_secs(2);
 const MAX_EXPECTED_GROWTH_TIME: Duration = Duration::from_secs(7);
 /// It must also have grown steadily, and not only behind a few slow requests.
 const MIN_PEAK_COUNT: u32 = 8;
+/// Limits the step between two peaks. A queue that has grown steadily for 12 s takes over `INTERVAL` for a sixteenth.
+const MAX_STEP_TIME: Duration = Duration::from_millis(100);
+/// That limit is at least this many requests.
+const MIN_STEP_LIMIT: usize = 8;
 
 /// The growth of a delayed queue. It starts again after `INTERVAL` without a new peak.
 pub struct Growth {
@@ -23,11 +27,19 @@ pub struct Growth {
 }
 
 impl Growth {
-    /// Returns the successor of `previous` for a queue that now has `length`.
-    pub fn record_length(previous: Option<Self>, length: usize, now: Duration) -> Self {
+    /// Returns the successor of `previous` for a queue that now has `length`. A new peak exceeds the last by a sixteenth,
+    /// or by `MAX_STEP_TIME` at `departures_per_s`.
+    pub fn record_length(
+        previous: Option<Self>,
+        length: usize,
+        departures_per_s: f64,
+        now: Duration,
+    ) -> Self {
+        let max_step =
+            ((departures_per_s * MAX_STEP_TIME.as_secs_f64()) as usize).max(MIN_STEP_LIMIT);
         let restart = Self { start_time: now, peak_time: now, peak_length: length, peak_count: 0 };
         match previous {
-            Some(growth) if length > growth.peak_length + growth.peak_length / 16 => {
+            Some(growth) if length > growth.peak_length + max_step.min(growth.peak_length / 16) => {
                 Self { start_time: growth.start_time, peak_count: growth.peak_count + 1, ..restart }
             }
             Some(growth) if now < growth.peak_time + INTERVAL => growth,

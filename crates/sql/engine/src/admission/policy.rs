@@ -85,7 +85,12 @@ impl SheddingPolicy {
             self.growth = None;
             return false;
         }
-        let growth = Growth::record_length(self.growth.take(), length, now);
+        let growth = Growth::record_length(
+            self.growth.take(),
+            length,
+            self.turn_time.as_secs_f64().recip(),
+            now,
+        );
         let has_grown = growth.is_sustained(backlog.has_burst || now < self.warm_up_end_time);
         let exceeds_share = backlog.request_count > MAX_DELAYED_REQUEST_COUNT
             && backlog.queue_count > 1

@@ -237,7 +237,12 @@ impl ResourcePolicy {
             && length as f64 > self.load.waits_per_s * delay_s;
         let previous = self.growth.take();
         if is_delayed && !self.is_overloaded() {
-            let growth = self.growth.insert(Growth::record_length(previous, length, now));
+            let growth = self.growth.insert(Growth::record_length(
+                previous,
+                length,
+                self.load.waits_per_s,
+                now,
+            ));
             if growth.is_sustained(backlog.has_burst)
                 && length as f64 > self.load.waits_per_s * MIN_BACKLOG_TIME_S
             {

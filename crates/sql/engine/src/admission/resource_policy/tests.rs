@@ -94,6 +94,13 @@ fn overload_is_found_although_some_samples_have_no_result() {
 }
 
 #[test]
+fn overload_is_found_behind_the_backlog_of_an_outage() {
+    let get_capacity = |time_ms| if time_ms < 15_000 { 0 } else { 5 };
+    let outcome = simulate_resource(Model { count_arrivals: |_, _| 10, get_capacity, ..PROCESSOR });
+    assert!((17_000..19_000).contains(&outcome.refusal_times_ms[0]));
+}
+
+#[test]
 fn bursts_fixed_clients_and_outages_are_not_refused() {
     for model in [
         Model { count_arrivals: |time_ms, _| if time_ms < 1500 { 20 } else { 4 }, ..PROCESSOR },
