@@ -15,8 +15,9 @@ A SQLite export broke in the same way once its status was sent, in 3 of 2,602 ru
 
 The signal is the owner's phase, which every node already knows. A long poll at the owner was rejected: an open forwarded request holds back `first_open_id`, so a busy node would have to report each later request singly.
 
-Only the shard with the cursor waits, for up to 10 s, and serves meanwhile. New cursors could extend that for ever, so a draining node repeats a request that is about to stream at the next owner,
-unless it continues a transaction. Sending such a result whole was the first idea, but a whole response has a minimum rate for its reader.
+Only the shard with the cursor waits, for up to 10 s, and serves meanwhile. New cursors could extend that for ever, so a draining node sends a result of up to 32 MiB whole, which a move repeats unseen.
+Such a response needs a reader of 128 KiB a second. To spare slower ones, the first version made the request wait for the next owner instead. A model tester's scripts pointed to its costs: behind another database's
+slow cursor it waited for 10 s, ran again after each backoff, and lost its stream's temporary objects.
 
 The spool is a scratch file with a checksum for each chunk. Without room on the disk, 32 MiB go to memory, so a full disk keeps what the release before streaming kept.
 
@@ -44,6 +45,7 @@ So no timeout of a minute can tell a slow reader from one that has stopped.
 | A longer timeout for all streamed responses | No. A stalled export keeps a region of 8 MiB that no pool counts |
 | An hour for cursors, as for an idle connection | Chosen. The reader's node renews the cursor every 30 s, which also checks its token. The owner's 120 s now only detect a lost entry node |
 
-A timeout never bounded a hostile tenant, who can open new cursors. The limits of 16 and 128 do. So that leaked cursors do not hold a database's 16 for an hour, a result that cannot be sent whole replaces one that has not been read for 120 s.
+A timeout never bounded a hostile tenant, who can open new cursors. The limits of 16 and 128 do. So that leaked cursors do not hold those slots for an hour, a result that cannot be sent whole replaces one that has not been read for 120 s.
+At first it replaced only one of its own database, so that one paused cursor in each of 128 databases kept all others from streaming.
 
 **Cost.** A stalled cursor keeps its thread, and its shard from balancing, for an hour instead of a minute.

@@ -207,7 +207,7 @@ impl Node {
         let node = self.clone();
         let drain = async move {
             node.balancer.drain_shards(&node).await;
-            // No request may wait for the move of a shard that has stayed.
+            // A shard that has stayed serves as usual until the node leaves.
             node.engine.set_draining(false);
             // A takeover of the remaining shards needs their manifests.
             let repairs = node.shards.get_all().into_iter().map(|shard| {

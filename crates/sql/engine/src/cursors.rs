@@ -124,7 +124,7 @@ pub(crate) struct CursorTable(Mutex<BTreeMap<u64, Entry>>);
 impl CursorTable {
     /// Returns `None` at the limits on cursors. A full node first closes the longest idle cursor of the database
     /// that has the most, so that slow readers of some databases cannot keep others from streaming. A result that
-    /// `exceeds_response` also replaces an idle cursor of its own database.
+    /// `exceeds_response` also replaces a paused cursor, of its own database or of any.
     pub fn open_cursor(
         &self,
         volume_id: VolumeId,
@@ -134,13 +134,15 @@ impl CursorTable {
     ) -> Option<Arc<Cursor>> {
         let (mut entries, now) = (self.0.lock(), database.runtime.get_monotonic_time());
         let get_fetch_time = |cursor: &Cursor| cursor.state.borrow().last_fetch_time;
+        let is_replaceable =
+            |cursor: &Cursor| exceeds_response && now >= get_fetch_time(cursor) + IDLE_TIMEOUT;
         let mut counts = BTreeMap::from([(volume_id, 0)]);
         entries.values().for_each(|entry| *counts.entry(entry.cursor.volume_id).or_default() += 1);
         if counts[&volume_id] >= MAX_CURSORS_PER_DATABASE {
             (entries.values().map(|entry| &entry.cursor))
                 .filter(|cursor| cursor.volume_id == volume_id && !cursor.is_closed())
                 .min_by_key(|cursor| get_fetch_time(cursor))
-                .filter(|cursor| exceeds_response && now >= get_fetch_time(cursor) + IDLE_TIMEOUT)?
+                .filter(|cursor| is_replaceable(cursor))?
                 .close();
         }
         // The open cursors have a limit, and so have the closed ones that still run.
@@ -152,7 +154,9 @@ impl CursorTable {
             }
             let evicted_cursor = cursors
                 .filter(|cursor| !cursor.interruption.is_cancelled())
-                .filter(|cursor| counts[&cursor.volume_id] > counts[&volume_id] + 1)
+                .filter(|cursor| {
+                    counts[&cursor.volume_id] > counts[&volume_id] + 1 || is_replaceable(cursor)
+                })
                 .max_by_key(|cursor| {
                     (counts[&cursor.volume_id], std::cmp::Reverse(get_fetch_time(cursor)))
                 })?;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use crate::{Engine, VolumeId};
 
 impl Engine {
-    /// While it is set, only a cursor that continues a transaction begins to stream, and new transactions are late.
+    /// While it is set, only a result above the limit on a response begins to stream, and new transactions are late.
     pub fn set_draining(&self, is_draining: bool) {
         self.is_draining.store(is_draining, SeqCst);
     }

@@ -173,10 +173,9 @@ impl Streamer<'_> {
         } else if job.volume.end_deferral().is_some() {
             // A run whose response has begun cannot be repeated, so it waits for its later pages.
             return Err(SqlError::from(VolumeError::Deferred).into());
-        } else if engine.is_draining() && !job.continues_transaction() {
-            // The drain would wait for this cursor, so the request is repeated at the next owner.
-            return Err(SqlError::from(VolumeError::Closed).into());
         } else if !database.runtime.must_stop_job()
+            // A drain would have to wait for a cursor, but can repeat a whole result at the next owner.
+            && (exceeds_response || !engine.is_draining())
             && let Some(cursor) = engine.cursors.open_cursor(
                 job.volume.get_id(),
                 database,

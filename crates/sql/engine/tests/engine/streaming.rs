@@ -245,21 +245,39 @@ fn cursor_beyond_the_limit_of_its_database_is_sent_whole_and_a_full_node_makes_r
 
 #[test]
 fn paused_cursor_yields_its_slot_only_to_a_result_that_exceeds_a_response() {
-    let client = Client::new();
-    let open_reader =
-        |row_count| Reader::open(&mut client.open_stream(), &[&build_query(row_count)]);
-    let mut readers: Vec<_> = (0..16).map(|_| open_reader(200)).collect();
-    assert_eq!(open_reader(4000).get_end(), "RESPONSE_TOO_LARGE");
-    for _ in 0..3 {
-        for reader in &readers {
-            client.engine.renew_cursor(client.volume.get_id(), reader.position.unwrap());
+    // They fill the limit of the new cursor's database, or that of the node.
+    for database_ids in [vec![0; 16], Vec::from_iter(1..=128)] {
+        let client = Client::new();
+        let open_reader = |database_id, row_count| {
+            Reader::open(&mut client.open_database(database_id), &[&build_query(row_count)])
+        };
+        let mut readers: Vec<_> = database_ids.iter().map(|id| open_reader(*id, 200)).collect();
+        assert_eq!(open_reader(0, 4000).get_end(), "RESPONSE_TOO_LARGE");
+        for _ in 0..3 {
+            for Reader { client, position, .. } in &readers {
+                client.engine.renew_cursor(client.volume.get_id(), position.unwrap());
+            }
+            client.platform.advance_clock(Duration::from_secs(50));
         }
-        client.platform.advance_clock(Duration::from_secs(50));
+        assert_eq!(open_reader(0, 200).position, None);
+        assert!(open_reader(0, 4000).position.is_some());
+        let results = readers.iter_mut().map(Reader::fetch_all);
+        assert_eq!(results.filter(Result::is_err).count(), 1);
     }
-    assert_eq!(open_reader(200).position, None);
-    assert!(open_reader(4000).position.is_some());
-    let results = readers.iter_mut().map(Reader::fetch_all);
-    assert_eq!(results.filter(Result::is_err).count(), 1);
+}
+
+#[test]
+fn draining_node_streams_only_a_result_that_exceeds_a_response() {
+    let mut client = Client::new();
+    client.execute("CREATE TEMP TABLE staged(value)");
+    client.engine.set_draining(true);
+    for (row_count, is_streamed) in [(200, false), (4000, true)] {
+        let mut reader = Reader::open(&mut client, &[&build_query(row_count)]);
+        assert_eq!(reader.position.is_some(), is_streamed);
+        reader.fetch_all().unwrap();
+        assert!(reader.get_first_values().into_iter().eq(1..=row_count as u64));
+    }
+    assert_eq!(client.execute("SELECT count(*) FROM staged"), "0");
 }
 
 #[test]
