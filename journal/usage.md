@@ -23,6 +23,9 @@ Those that were not built were rejected on paper. Totals merge by their maximum,
 3. *In the catalog*, when a block is rewritten anyway, or once a manifest lists 128. A request may still be reading the old block then, so its totals stay in memory for one more round.
 
 The archive has no reports. A recovery has the totals of each shard's last snapshot or record, which include all that a billing job has seen.
+That once failed: a snapshot or a claim stores totals without a record, and its base reaches the archive later, while the complete time depends only on the records.
+So a call in that interval logs the totals that the shard has in memory, a listing once for each manifest. Waiting for the base would make billing depend on the archive.
+A listing still misses totals that have reached the catalog and left the memory before their base was stored.
 
 A burst of records once looked like a surge of the load to the failure rule, which then found no slow node. So the excess is logged 32 times in a period, and that rule leaves these records out.
 

@@ -186,7 +186,7 @@ impl Node {
         }
         let (log, owner) = (&self.context.log, &self.config.peer_address);
         let mut ticket = log.begin_read();
-        self.runtime.run_on(Pool::Foreground, self.shards.clone().log_usage()).await;
+        self.runtime.run_on(Pool::Foreground, self.shards.clone().log_requested_usage()).await;
         let shards = self.shards.get_all();
         // Names hash evenly to shards, so a member has a proportional share of any range of names.
         let share_count = query.get_max_count() * shards.len() / self.shard_count as usize;

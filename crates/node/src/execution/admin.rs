@@ -185,7 +185,7 @@ impl Execution {
     /// Totals that a caller has seen are durable, so they never decrease.
     pub(super) async fn describe_with_usage(&self) -> Result<Reply, Failure> {
         let id = self.open_database().await?.metadata.id;
-        self.shard.log_usage(id..=id);
+        self.shard.log_requested_usage(Some((&self.request.database, id)));
         self.describe().await
     }
 

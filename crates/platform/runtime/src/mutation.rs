@@ -108,6 +108,8 @@ pub enum Mutation {
     IgnoreCopyMarks,
     /// A base may reach the archive before the chunks with its records.
     ArchiveBaseBeforeChunks,
+    /// A caller gets usage totals that are in no record and no archived base.
+    ReturnUnarchivedUsage,
     /// A bucket whose objects a tool has rewritten counts as the original.
     IgnoreModificationTimes,
     /// A log keeps no unarchived record for a successor.

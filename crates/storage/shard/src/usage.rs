@@ -15,11 +15,13 @@ use flotilla_format::{
 };
 use flotilla_log::LogReader;
 use flotilla_runtime::Pool;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{PutCondition, PutOutcome};
 use futures::FutureExt;
 use futures::future::{Either, join, select};
 
 use crate::contents::ShardContents;
+use crate::database::Database;
 use crate::shard::ShardState;
 use crate::watermark::create_condition;
 use crate::{OwnedShards, Shard, ShardContext};
@@ -38,6 +40,8 @@ pub(crate) struct UnloggedUsage {
     /// Since the last report.
     has_grown: bool,
     pub(crate) late_report: Option<LateReport>,
+    /// The totals of the manifests up to this version are in an archived base or in records.
+    archived_version: u64,
 }
 
 impl ShardContents {
@@ -170,7 +174,7 @@ impl Shard {
     }
 
     /// Adds the usage so far of the databases with `ids` to their metadata. It is durable after `wait_until_durable`.
-    pub fn log_usage(&self, ids: impl RangeBounds<DatabaseId>) {
+    pub(crate) fn log_usage(&self, ids: impl RangeBounds<DatabaseId>) {
         // Commits get the lock between two records.
         let ids =
             Vec::from_iter(self.state.lock().unlogged_usage.totals.0.range(ids).map(|(id, _)| *id));
@@ -178,6 +182,41 @@ impl Shard {
             let Ok(mut state) = self.lock_if_serving() else { return };
             self.log_database_usage(&mut state, id);
         }
+    }
+
+    /// Like `log_usage`, for a caller who gets the totals of the loaded `database`, or of all. A recovery must have them.
+    pub fn log_requested_usage(&self, database: Option<(&DatabaseName, DatabaseId)>) {
+        let log_totals = || match database {
+            Some((_, id)) => self.log_usage(id..=id),
+            None => self.log_usage(..),
+        };
+        log_totals();
+        // A snapshot or a claim stores totals without a record, and the archive gets their base later.
+        let version = self.get_manifest().version;
+        if self.context.get_backup_policy().archive_url.is_none()
+            || self.state.lock().unlogged_usage.archived_version >= version
+            || is_mutated(Mutation::ReturnUnarchivedUsage)
+        {
+            return;
+        }
+        if let Some((name, id)) = database {
+            self.add_usage(name, id, Usage::default());
+            return log_totals();
+        }
+        {
+            let ShardState { contents, unlogged_usage, .. } = &mut *self.state.lock();
+            unlogged_usage.totals.merge_totals(&contents.usage);
+            for (name, Database { metadata, .. }) in &contents.databases {
+                unlogged_usage.totals.raise_totals(name, metadata.id, metadata.usage);
+            }
+        }
+        log_totals();
+        self.record_archived_usage(version);
+    }
+
+    pub(crate) fn record_archived_usage(&self, manifest_version: u64) {
+        let version = &mut self.state.lock().unlogged_usage.archived_version;
+        *version = manifest_version.max(*version);
     }
 
     pub(crate) fn log_remaining_usage(&self, state: &mut ShardState) {
@@ -194,9 +233,9 @@ impl Shard {
 
 impl OwnedShards {
     /// Call it on `Pool::Foreground`, since it takes the locks that commits need.
-    pub async fn log_usage(self: Arc<Self>) {
+    pub async fn log_requested_usage(self: Arc<Self>) {
         for shard in self.get_all() {
-            shard.log_usage(..);
+            shard.log_requested_usage(None);
             tokio::task::coop::consume_budget().await;
         }
     }

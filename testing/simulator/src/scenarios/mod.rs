@@ -83,6 +83,8 @@ pub enum Scenario {
     RecoveryWithoutFork,
     /// The same if a snapshot passes those changes before their chunk is stored.
     BaseWithUnarchivedCopyMark,
+    /// A caller gets usage totals whose manifest is not archived yet.
+    UsageBeforeBase,
     /// A fork and the deletion of its source are archived between two attempts at a recovery.
     ContinuedRecovery,
     /// The owner dies between a restore's commit and its response.
@@ -781,6 +783,7 @@ impl Scenario {
             }
             Self::ContinuedRecovery => history::forks::run_continued_recovery().await,
             Self::RecoveryWithoutFork => history::forks::run_recovery_without_fork().await,
+            Self::UsageBeforeBase => history::usage::run_usage_before_base().await,
             Self::BaseWithUnarchivedCopyMark => {
                 history::forks::run_base_with_unarchived_copy_mark().await
             }

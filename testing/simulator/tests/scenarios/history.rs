@@ -88,6 +88,11 @@ fn recovery_without_a_fork_ends_its_source_there() {
 }
 
 #[test]
+fn recovery_has_returned_usage_totals_without_their_base() {
+    assert_seeds_pass(Scenario::UsageBeforeBase, 24);
+}
+
+#[test]
 fn deletion_by_a_slow_clock_stays_in_the_history() {
     assert_seeds_pass(Scenario::DeletionBySlowClock, 2);
 }

@@ -99,6 +99,7 @@ impl BaseWriter<'_> {
         self.archive.packs.remove_ids(&unused_packs);
         let base = ArchiveBase { manifest, unused_packs, deletions, chunk_end };
         store.put(&key.format_key(shard.id), base.encode()).await;
+        shard.record_archived_usage(key.version);
         self.previous_checkpoint = self.last_key.replace(key).map(|key| key.checkpoint);
         true
     }

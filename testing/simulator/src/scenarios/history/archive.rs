@@ -42,7 +42,7 @@ const SETTLING_TIME: Duration = Duration::from_secs(40);
 
 pub(super) type Databases = BTreeMap<String, (DatabaseSettings, Bytes)>;
 
-fn connect_bucket(cluster: &Cluster, tool_store: &Store, bucket: usize) -> Store {
+pub(super) fn connect_bucket(cluster: &Cluster, tool_store: &Store, bucket: usize) -> Store {
     let process = ProcessId::create("recovery".to_owned());
     Store::new(
         tool_store.get_runtime().clone(),

@@ -12,6 +12,7 @@ pub mod policy;
 pub mod repeated_restore;
 pub mod step_times;
 mod timeline;
+pub mod usage;
 mod workload_states;
 pub mod wrong_clocks;
 
