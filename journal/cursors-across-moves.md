@@ -21,7 +21,9 @@ slow cursor it waited for 10 s, ran again after each backoff, and lost its strea
 
 The spool is a scratch file with a checksum for each chunk. Without room on the disk, 32 MiB go to memory, so a full disk keeps what the release before streaming kept.
 
-**What remains.** The rest of a result must be computed in 10 s and fit in 4 GiB (`cursor_without_scratch_space_outlasts_a_drain` is expected to fail). A reader that is connected to the draining node itself has half of `--drain-timeout`. An owner's crash ends its cursors.
+The wait was a constant at first, which an independent model tester showed to exhaust a `--drain-timeout` of 10 s. It is now at most a sixth of that (`endless_cursor_does_not_exhaust_a_short_drain_timeout`).
+
+**What remains.** The rest of a result must be computed within the drain's first 10 s, also if it begins late and exceeds 32 MiB, and must fit in 4 GiB (`cursor_without_scratch_space_outlasts_a_drain` is expected to fail). A reader that is connected to the draining node itself has half of `--drain-timeout`. An owner's crash ends its cursors.
 
 In 16 drains of two nodes under writes, all 284 cursors of 15 MB with random values and all 72 exports of 50 MB through the third were right. The drains took 0.2 to 1.4 s, and 11.7 s beside an endless cursor.
 

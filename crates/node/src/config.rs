@@ -44,6 +44,8 @@ pub struct NodeConfig {
     pub disk_cache_bytes: u64,
     /// How long a request waits for its owner and for the store.
     pub request_timeout: Duration,
+    /// The time after which a drain is given up.
+    pub drain_timeout: Duration,
     /// How far the clock of an external token issuer may be ahead. Zero without such an issuer.
     pub max_issuer_skew: Duration,
     /// Placement counts a node's share of idle shards as this many requests per second.
@@ -73,6 +75,7 @@ impl NodeConfig {
             memory_cache_bytes: 256 << 20,
             disk_cache_bytes: 8 << 30,
             request_timeout: Duration::from_secs(60),
+            drain_timeout: Duration::from_secs(60),
             max_issuer_skew: Duration::ZERO,
             base_load: 1000,
             engine: EngineConfig::default(),

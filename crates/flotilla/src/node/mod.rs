@@ -128,6 +128,7 @@ async fn serve_node(
     let client_url =
         client_url.unwrap_or_else(|| derive_client_url(scheme, client_address, &peer_address));
     let mut node_config = arguments.tuning.build_config(peer_address, client_url)?;
+    node_config.drain_timeout = arguments.drain_timeout.into();
     node_config.engine.scratch_space = Some(ScratchSpace::new(
         scratch_disk::ScratchDirectory::new(arguments.cache_dir.clone())?,
         arguments.tuning.scratch_space.as_u64(),
@@ -204,7 +205,6 @@ async fn serve_node(
         peer_key,
         transport,
         advertised_address: arguments.advertise.clone(),
-        drain_timeout: arguments.drain_timeout.into(),
     };
     supervisor.run_incarnations(client_listener).await
 }

@@ -29,7 +29,6 @@ pub struct Supervisor {
     pub peer_key: PeerKey,
     pub transport: Arc<TcpTransport>,
     pub advertised_address: Option<String>,
-    pub drain_timeout: Duration,
 }
 
 impl Supervisor {
@@ -101,15 +100,16 @@ impl Supervisor {
 
     async fn drain_node(&self, node: &Arc<Node>, server: Server) -> Result<()> {
         tracing::info!("draining");
+        let drain_timeout = self.node_config.drain_timeout;
         let drain = async {
             run_until_stopped(node, node.drain()).await;
-            server.stop(DRAIN_IDLE_TIMEOUT, self.drain_timeout / 2).await;
+            server.stop(DRAIN_IDLE_TIMEOUT, drain_timeout / 2).await;
             node.leave().await;
         };
-        if timeout(self.drain_timeout, drain).await.is_err() {
+        if timeout(drain_timeout, drain).await.is_err() {
             bail!(
                 "the drain did not finish within --drain-timeout {:?}; other nodes will take over",
-                self.drain_timeout
+                drain_timeout
             );
         }
         tracing::info!("left the cluster");

@@ -81,6 +81,17 @@ async fn cursor_without_scratch_space_outlasts_a_drain() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn endless_cursor_does_not_exhaust_a_short_drain_timeout() {
+    let config = configure_cluster(3)
+        .with_node_flag("--drain-timeout", "10s")
+        .with_node_flag("--scratch-space", "1MB");
+    let (cluster, index, client) = start_with_other_node(config).await;
+    let _response = open_cursor(&client, ADMIN_TOKEN, 1 << 40).await;
+    let owner = cluster.find_owner("app", index).await.unwrap();
+    assert!(owner.terminate().await.unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn drain_closes_a_socket_after_its_transaction() {
     let (cluster, index, client) = start_with_other_node(configure_cluster(3)).await;
     let mut socket = Socket::open(&client, ADMIN_TOKEN).await;

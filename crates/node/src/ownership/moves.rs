@@ -25,6 +25,8 @@ use crate::protocol::PeerRequest;
 pub(super) const MAX_CONCURRENT_STOPS: usize = 32;
 /// A snapshot that ends during a move only makes the receiver replay again, so the wait for one is short.
 const SNAPSHOT_TIMEOUT_DIVISOR: u32 = 8;
+/// A drain needs the rest of its timeout for the moves, and half of it for its connections.
+const CURSOR_TIMEOUT_DIVISOR: u32 = 6;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 /// New requests wait for this many log latencies, in which most interactive transactions end.
 const SUSPENSION_LOG_LATENCIES: u32 = 10;
@@ -101,7 +103,10 @@ impl Node {
                         let result = node.runtime.run_with_timeout(timeout, warming).await;
                         (result.flatten().is_some() || !reason.needs_warm_target()).then_some(())?;
                     }
-                    node.wait_for_cursors(&shard, reason.get_cursor_timeout()).await;
+                    let timeout = reason
+                        .get_cursor_timeout()
+                        .min(node.config.drain_timeout / CURSOR_TIMEOUT_DIVISOR);
+                    node.wait_for_cursors(&shard, timeout).await;
                     if !node.ownership.transitions.lock().insert(id) {
                         return None;
                     }

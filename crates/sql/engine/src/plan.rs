@@ -176,7 +176,7 @@ pub(crate) fn find_last_transaction_end(steps: &[BatchStep], is_savepoint: bool)
 }
 
 /// Returns the lowercase name that ends the statement `text`, if that starts with `keyword`.
-fn find_savepoint_name(text: &str, keyword: &str) -> Option<String> {
+pub(crate) fn find_savepoint_name(text: &str, keyword: &str) -> Option<String> {
     let mut lexer = Lexer::new(text);
     lexer.next().filter(|token| token.is(keyword))?;
     Some(lexer.take_while(|token| !token.is(";")).last()?.get_name().to_ascii_lowercase())

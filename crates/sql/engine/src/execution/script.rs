@@ -8,7 +8,7 @@ use super::failure::{Failure, separate_failure};
 use super::statement::is_transient;
 use crate::SqlError;
 use crate::baton::AbortMark;
-use crate::plan::find_last_transaction_end;
+use crate::plan::{find_last_transaction_end, find_savepoint_name};
 use crate::sql::{StatementKind, split_statements};
 use crate::stream::{ABORTED_CODE, Transaction};
 
@@ -93,20 +93,24 @@ impl Execution<'_> {
 
 /// Returns whether `statements` begin a transaction that none of them may end.
 pub(super) fn leaves_transaction_open(statements: impl Iterator<Item = impl AsRef<str>>) -> bool {
-    let (mut has_begun, mut savepoint_count) = (false, 0_usize);
+    let (mut has_begun, mut savepoint_names) = (false, Vec::new());
     for sql in statements {
         let (sql, kind) = (sql.as_ref(), StatementKind::classify(sql.as_ref()));
         match kind {
             StatementKind::Commit | StatementKind::Rollback => {
-                (has_begun, savepoint_count) = (false, 0)
+                (has_begun, savepoint_names) = (false, Vec::new())
             }
             _ if kind.is_begin() => has_begun = true,
-            _ if kind.may_begin(sql) => savepoint_count += 1,
-            _ if kind.may_commit(sql) => savepoint_count = savepoint_count.saturating_sub(1),
+            _ if kind.may_begin(sql) => savepoint_names.push(find_savepoint_name(sql, "SAVEPOINT")),
+            _ if kind.may_commit(sql) => {
+                // An unknown name stops a script, so it may end all.
+                let name = find_savepoint_name(sql, "RELEASE");
+                while savepoint_names.pop().is_some_and(|other_name| other_name != name) {}
+            }
             _ => {}
         }
     }
-    has_begun || savepoint_count > 0
+    has_begun || !savepoint_names.is_empty()
 }
 
 /// Returns whether `steps` have a COMMIT, a ROLLBACK or, if `is_savepoint`, an outermost RELEASE that no BEGIN follows.

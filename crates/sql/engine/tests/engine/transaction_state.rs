@@ -179,7 +179,7 @@ fn timeout_before_a_begin_leaves_an_aborted_transaction() {
         ("PRAGMA foreign_keys = OFF; BEGIN", true),
         ("SELECT 1; SAVEPOINT a; SAVEPOINT b; RELEASE b", true),
         ("SELECT 1; BEGIN; SELECT 2; COMMIT", false),
-        ("SELECT 1; SAVEPOINT a; RELEASE a", false),
+        ("SELECT 1; SAVEPOINT a; SAVEPOINT b; RELEASE a", false),
     ] {
         let steps = Vec::from_iter(script.split("; ").enumerate().map(|(index, sql)| {
             let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
