@@ -46,7 +46,11 @@ impl StoreBackend for MemoryStore {
         let bytes = self.0.lock().unwrap().get(key).cloned().ok_or(StoreError::NotFound)?;
         let Range { start, end } = range.unwrap_or(0..u64::MAX);
         let [start, end] = [start, end].map(|offset| bytes.len().min(offset as usize));
-        Ok(StoredObject { bytes: bytes.slice(start..end), version: compute_version(&bytes) })
+        Ok(StoredObject {
+            bytes: bytes.slice(start..end),
+            version: compute_version(&bytes),
+            modified_time: None,
+        })
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
