@@ -120,7 +120,10 @@ impl<'a> DatabaseClient<'a> {
             0 => Ok(Reply::Body(Bytes::new())),
             _ => self.execute(Operation::ReadExport { transfer, region: 0 }).await,
         };
-        drop(self.execute(Operation::EndTransfer { transfer }).await);
+        // Each request takes another node. A real transfer has one, and ends with its death.
+        drop(
+            retry_transient(async || self.execute(Operation::EndTransfer { transfer }).await).await,
+        );
         match read? {
             Reply::Body(file) => Ok(file),
             reply => panic!("got {reply:?}"),
