@@ -173,6 +173,13 @@ impl HealthMonitor {
         is_half && !self.lock_check(step).is_conclusive()
     }
 
+    /// Returns the bytes for which a probe of a download may wait, which passes the link's queue twice.
+    fn estimate_load_bytes(&self) -> u64 {
+        let get_probe_bytes = |check: &Check| check.size * u64::from(check.running_probe_count);
+        let probe_bytes: u64 = self.checks.lock().values().map(get_probe_bytes).sum();
+        (2 * (probe_bytes + self.log.estimate_queued_bytes())).min(MAX_LOAD_BYTES)
+    }
+
     /// Waits until the peers have uploaded `byte_count`. A burst that fills a link stops all responses at once, as a cut
     /// does. On an equal link, the peers need as long for its bytes, and this node's first probe returns meanwhile.
     async fn send_load_to_peers(&self, mut byte_count: u64) {
@@ -231,9 +238,7 @@ impl HealthMonitor {
     /// any success if `trusts_probes` is false.
     async fn run_peer_probes(&self, step: Step, size: u64, trusts_probes: bool) {
         let mut success_count = self.get_progress(step, size).success_count;
-        // A probe of a download passes the queue twice.
-        let estimate_load = || (2 * self.log.estimate_queued_bytes()).min(MAX_LOAD_BYTES);
-        let (initial_load_bytes, mut sent_bytes) = (estimate_load(), 0);
+        let (initial_load_bytes, mut sent_bytes) = (self.estimate_load_bytes(), 0);
         let max_count = match size {
             MIN_PROBE_BYTES => usize::MAX,
             MAX_PROBE_BYTES.. => 1,
@@ -263,7 +268,7 @@ impl HealthMonitor {
             }
             if self.record_peer_result(step, round - 1, latency)
                 && self.has_queue()
-                && let load_bytes = estimate_load().max(initial_load_bytes)
+                && let load_bytes = self.estimate_load_bytes().max(initial_load_bytes)
                 && load_bytes > 2 * sent_bytes
             {
                 self.send_load_to_peers(load_bytes - sent_bytes).await;

@@ -167,8 +167,10 @@ impl HealthMonitor {
                     .get_stalled_time()
                     .max(age.unwrap_or_default())
                     .max(log.get_unconfirmed_time());
-                let overdue_size =
-                    (stalled_time >= 2 * self.get_round_duration()).then_some(MIN_PROBE_BYTES);
+                // The only operations in that directory are seals.
+                let is_overdue = stalled_time >= 2 * self.get_round_duration()
+                    || log.get_progress(Put, Log.into(), size).overdue_size.is_some();
+                let overdue_size = is_overdue.then_some(MIN_PROBE_BYTES);
                 Progress { overdue_size, success_count: log.get_durable_lsn().0 }
             }
             SQL => self.get_sql_progress(),

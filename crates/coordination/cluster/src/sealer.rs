@@ -108,9 +108,10 @@ impl Sealer {
         let Some(peer) = member.filter(|_| incarnation != self.directory.own.incarnation) else {
             return;
         };
-        // A member that is suspended or much slower than this node may be unable to complete its seal.
+        // A member that is suspended, fails its probes or is much slower than this node may be unable to complete its seal.
         while self.messenger.ping(&peer, CHECK_TIME).await == PingResult::Healthy
             && peer.get_phase() != Phase::Joining
+            && !peer.state.lock().is_suspect
             && peer.get_delay() < SLOW_FACTOR * self.directory.own.get_delay() + CHECK_TIME
         {
             self.runtime.sleep(MIN_ROUND_DURATION).await;

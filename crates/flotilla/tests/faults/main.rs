@@ -13,6 +13,7 @@ mod fencing;
 mod fixture;
 mod hazards;
 mod large_transactions;
+mod matrix;
 mod minio;
 mod missing_pack;
 mod moves;

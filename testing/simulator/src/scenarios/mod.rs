@@ -569,6 +569,8 @@ pub enum Scenario {
     OneHangingProbe,
     /// The only busy node has a load far above the rate of all links.
     LoadFarAboveLinkRate,
+    /// Commits after an overload of links that have 1.3 times the demand. It fails.
+    OverloadOfNearlyFullLinks,
     /// One of two nodes pauses briefly, and then for good.
     PauseAfterShortPauses,
     /// PUTs take 150 ms, and heartbeats must stay at one a second.
@@ -1184,6 +1186,9 @@ impl Scenario {
             Self::HangAboveProbeSize => failure_rule::run_hang_above_probe_size().await,
             Self::OneHangingProbe => failure_rule::run_one_hanging_probe().await,
             Self::LoadFarAboveLinkRate => failure_rule::run_load_far_above_link_rate().await,
+            Self::OverloadOfNearlyFullLinks => {
+                limited_links::run_overload_of_nearly_full_links().await
+            }
             Self::FaultMatrix => fault_matrix::run_matrix_cell().await,
             Self::HangOfMostRequests => failure_rule::run_hang_of_most_requests().await,
             Self::HangingLargeRequests => failure_rule::run_hanging_large_requests().await,

@@ -66,6 +66,35 @@ pub async fn run_fault_sequence(scales_base_load: bool) -> Result<(), Failure> {
     .await
 }
 
+/// Links of 1.3 times the demand get twice the load for 10 s. No commit that begins 5 s later may take over 5 s.
+pub async fn run_overload_of_nearly_full_links() -> Result<(), Failure> {
+    const MAX_LATENCY: Duration = Duration::from_secs(5);
+    let config = LoadConfig {
+        databases_per_node: 100,
+        database_bytes: 100_000,
+        scale_divisor: 10,
+        link_ratio: LINK_RATIOS[0],
+        ..SCALED_LOAD
+    };
+    run_under_load(config, async |load| {
+        sleep(STEADY_DURATION).await;
+        load.require_no_failure()?;
+        load.rate_factor.set(2);
+        sleep(DOUBLE_LOAD_DURATION).await;
+        load.rate_factor.set(1);
+        let start_time = get_time() + MAX_LATENCY;
+        load.samples.replace(Some(Vec::new()));
+        sleep(STEADY_DURATION).await;
+        let mut samples = load.samples.take().unwrap_or_default();
+        samples.retain(|sample| sample.start_time >= start_time);
+        let late_count = samples.iter().filter(|sample| sample.duration > MAX_LATENCY).count();
+        require(late_count == 0, || {
+            format!("after the overload, {late_count} of {} commits took over 5 s", samples.len())
+        })
+    })
+    .await
+}
+
 async fn kill_and_return_nodes(load: &Load, victim_count: usize) -> Result<(), Failure> {
     let LoadConfig { node_count, link_ratio, .. } = load.config;
     let mut victims = load.cluster.machines.clone();

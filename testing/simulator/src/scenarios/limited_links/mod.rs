@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use self::aging::{run_aged_load, run_queue_of_cold_updates};
 pub use self::cache_misses::run_updates_beyond_the_caches;
-pub use self::fault_sequence::run_fault_sequence;
+pub use self::fault_sequence::{run_fault_sequence, run_overload_of_nearly_full_links};
 pub use self::full_cache::run_drifting_load_on_full_cache;
 use self::load::{CLIENT_TIMEOUT, LoadConfig, SLOW_COMMIT_TIME, run_under_load};
 use super::script::{require_duration, wait_for_condition};
