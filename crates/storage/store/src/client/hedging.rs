@@ -24,6 +24,7 @@ pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STORE_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
 /// A connection sends at least this much while a log upload waits in the same queue.
 const MIN_BYTES_PER_ROUND_TRIP: u64 = 32 << 10;
+const MAX_PREFETCH_BYTES: u64 = 256 << 10;
 /// The log's latency may be the store's own, and gets no new samples while all writes wait. This time plus the
 /// rest of the checkpoint must stay below the 30 s after which a write that waits for a checkpoint fails.
 const MAX_QUEUED_TIME: Duration = Duration::from_secs(20);
@@ -46,9 +47,12 @@ impl Store {
         let _permit = limits.acquire_operation_permit().await;
         let mut operation = self.begin_operation(method, key, size);
         let latency = self.get_latency_tracker(method).lock().get_p90();
-        let is_awaited = self.class <= TrafficClass::Awaited;
-        let min_delay =
-            if is_awaited { MIN_RETRY_DELAY } else { STALL_TIMEOUT * (size >> 20).max(1) as u32 };
+        let may_be_awaited = self.may_be_awaited(method, size);
+        let min_delay = match may_be_awaited {
+            true if self.class <= TrafficClass::Awaited => MIN_RETRY_DELAY,
+            true => MAX_RETRY_DELAY,
+            false => STALL_TIMEOUT * (size >> 20).max(1) as u32,
+        };
         let mut attempts: VecDeque<BoxFuture<'_, Result<_, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
         let mut hedge_permit = None;
@@ -68,7 +72,7 @@ impl Store {
             if size > MAX_SMALL_BYTES {
                 hedge_delay = hedge_delay.max(3 * limits.last_bulk_transfer.lock().get_duration());
                 // A client waits, so the delay grows only as far as the link's queue can explain it.
-                let max_delay = match is_awaited {
+                let max_delay = match may_be_awaited {
                     true => hedge_delay.max(self.estimate_transfer_time(size)),
                     false => Duration::MAX,
                 };
@@ -135,6 +139,14 @@ impl Store {
         }
     }
 
+    /// A client's read shares the prefetch of its block.
+    pub(super) fn may_be_awaited(&self, method: Method, size: u64) -> bool {
+        let is_prefetch = matches!(self.class, TrafficClass::Move | TrafficClass::Deferrable)
+            && method == Method::Get
+            && size <= MAX_PREFETCH_BYTES;
+        self.class <= TrafficClass::Awaited || is_prefetch
+    }
+
     /// Leaves most of a throttling store's rate to the requests that clients wait for.
     async fn wait_for_spacing(&self, limits: &OperationLimits) {
         let factor = match self.class {
@@ -169,7 +181,7 @@ impl Store {
             }
             let elapsed_time = self.runtime.get_elapsed_time(first_time);
             let last = *limits.last_bulk_transfer.lock();
-            let is_overtaken = self.class <= TrafficClass::Awaited
+            let is_overtaken = self.may_be_awaited(method, size)
                 && last.start_time > first_time
                 && elapsed_time > 3 * last.get_duration() * size.div_ceil(last.size) as u32;
             let is_overdue = last.end_time <= start_time

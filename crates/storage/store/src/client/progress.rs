@@ -196,7 +196,7 @@ impl Store {
         size: u64,
     ) -> OperationGuard<'a> {
         let (start_time, size) = (self.runtime.get_monotonic_time(), limit_probe_size(size));
-        let timeout_factor = if self.class <= TrafficClass::Awaited { 1 } else { PACED_FACTOR };
+        let timeout_factor = if self.may_be_awaited(method, size) { 1 } else { PACED_FACTOR };
         let mut size_timeout = SIZE_TIMEOUT * timeout_factor;
         if method == Method::Get {
             size_timeout = size_timeout.min(MIN_SIZE_TIMEOUT + TIMEOUT_PER_BYTE * size as u32);

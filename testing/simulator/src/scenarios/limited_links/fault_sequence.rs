@@ -70,9 +70,8 @@ pub async fn run_fault_sequence(scales_base_load: bool) -> Result<(), Failure> {
 pub async fn run_overload_of_nearly_full_links() -> Result<(), Failure> {
     const MAX_LATENCY: Duration = Duration::from_secs(5);
     let config = LoadConfig {
-        databases_per_node: 100,
         database_bytes: 100_000,
-        scale_divisor: 10,
+        insert_share: 0.8,
         link_ratio: LINK_RATIOS[0],
         ..SCALED_LOAD
     };
