@@ -28,6 +28,9 @@ A cell draws its delay, share and timing, so one pass finds only some of the fai
 | Before, without the cells of watermarks | 3,156 | 49 |
 | With [partial faults](one-failure-rule.md#partial-faults) in the rule | 3,348 | 12 |
 | With [slow and impaired successors](bugs/claim-on-an-impaired-node.md) | 1,116 | 2 |
+| With the peers' upload of the node's load, and earlier probes of downloads | 5,580 | 3 |
 
 No shared fault fenced a node in any of them. The bugs were [partial hangs](bugs/partly-hanging-node.md), [large requests](bugs/hang-of-large-requests.md),
-[a log store without reads](bugs/seal-beside-unreadable-bucket.md), and [impaired successors](bugs/claim-on-an-impaired-node.md), of which one cell is still open.
+[a log store without reads](bugs/seal-beside-unreadable-bucket.md), and [impaired successors](bugs/claim-on-an-impaired-node.md), of which nine cells are still open.
+
+Seven cells run on real processes, in `faults/matrix.rs`. With a debug build on a saturated machine, the longest operation of each took 0.3-2.0 s.

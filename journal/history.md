@@ -120,7 +120,9 @@ It does not read the layers that only a record names, such as those of an import
 The first simulator check compared a restore with the same client's earlier exports, so a wrong export would have passed. Now `check_earlier_state` also reads restored and recovered copies of the checked workload's databases:
 each must be a prefix of the list, with every entry that any client had received before the time, and with no write that was sent after it. The random fault tests on processes end with the same check.
 
-Seed 11160 of `restores-under-faults`, which was overloaded for 200 s on an earlier build, passes, and seeds 10,000-12,999 had no such failure. Its cause is unknown.
+Seed 11160 of `restores-under-faults`, which was overloaded for 200 s on an earlier build, passes, and seeds 10,000-12,999 had no such failure. That build is gone, so its cause cannot be proved. It was probably
+[a restore's replaced version](bugs/restore-kept-its-old-version.md), which stayed in the write budget. On a later build in which exports no longer hid that leak, 7 of the seeds 11,100-11,299 got `OVERLOADED` for the client's whole 200 s, and none with its fix.
+Seed 11160 itself has a budget of 1 MiB, and passed on both.
 Seed 12670 failed because the scenario's client took a statement timeout after a long jump of the clock for a wrong answer. It now repeats that query.
 
 ## Text encoding

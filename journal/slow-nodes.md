@@ -60,6 +60,7 @@ That removed the score, the second limit, the surges, the rule for light throttl
 | The peer's probes overlap without a limit | With 30% of all requests hanging, a healthy node was drained in 2 of 3 independent runs on real processes | Two at a time on both sides |
 | The timer of 75-125 ms measures the wait for a processor | A process that ran 20 ms in 100 was drained after 4-12 s, against 1.9 s. By calculation, the timer is in phase with that period | Two timers that divide 100 ms at a random point |
 | Only the first of those timers | Stops of 450 ms began after it had fired | Both count |
+| A backlog only defers the check | After the loss and return of two of six nodes, seed 30 drained three healthy ones at a log latency of 0.5-1 s, in one build | In a recovery, a peer first uploads the node's bytes in flight. If that takes half of the node's delay, it is not slow |
 | The deferral ends at a log latency of 0.6 s | Seed 30 drained a healthy node on a link of 7 MB/s | 1 s |
 
 An independent model tester then repeated both findings on real processes, at a load average of 160-190. Seven runs of 110 s with 30-50% of all requests hanging

@@ -96,7 +96,8 @@ the median log store 2.2 instead of 1.9. **So the two runs do not show a gain.**
 Of its 6 cores, the median node computed on 0.8, was in the kernel on 0.4, gave 1.2 to the tunnel and 0.7 to the host, waited for no disk, and left 3.0 idle. Nine nodes shed their shards, in 362 moves.
 
 After the zone's kill, half of the logs were sealed in 1.3 s, and the last in 2.7 s. No node collapsed at once this time: the p99 was under a second from 9 s on, with a relapse from 29 s on, in which about 4,500 commits timed out through many entries.
-One generator also had about 33,000 timeouts in the first 27 s. Neither was diagnosed. Counts are from one in 64 commits. The final check found every acknowledged commit.
+One generator also had about 33,000 timeouts in the first 27 s. Neither was diagnosed then. The 33,000 came before the kill, and are a sixth of what that generator sent meanwhile. The other generators used the same nodes and shards,
+which speaks against a node, and for that machine, its tunnel or its own databases. Its connection pool of that build shows no cause by reading, its logs are gone, and the later runs on 15 and 18 nodes record nothing like it. It was not reproduced. Counts are from one in 64 commits. The final check found every acknowledged commit.
 
 **What stands in the way.** The median is twice its limit, and the p99 twenty times. A bare PUT, which passes none of our code, had a p99 of 185 ms, and a commit crosses three such links. Only slow *nodes* can be drained, and only for 25 s at a time.
 A node cannot avoid a slow store machine or generator. A comparison of builds at this size needs one set of machines for both.

@@ -29,3 +29,8 @@ Seed 13, which CI runs, then passed again, but the 48 seeds were not repeated, s
 
 `upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue`, and the seeds in `testing/simulator/tests/scenarios/limited_links.rs`. `six_nodes_on_nearly_full_links_recover_in_time` and
 `databases_with_large_commits_spread_over_the_nodes` are expected to fail. An upload that is really lost on a full link is repeated after up to 30 s. That limit was [lowered later](lost-pack-on-a-slow-store.md).
+
+## Timeouts after an overload
+
+After twice the load for 10 s, all five of CI's seeds with links of 1.3 times the demand had timeouts: 24-994 commits, of which the last began up to 8 s after the overload.
+Writes wait for the budget for up to 30 s, so a client with a timeout of 10 s sees no refusal. Refusing them sooner was not tried. `overload_of_nearly_full_links_times_out_no_commit` is expected to fail.

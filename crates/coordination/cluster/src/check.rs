@@ -182,7 +182,7 @@ impl HealthMonitor {
 
     /// Waits until the peers have uploaded `byte_count`. A burst that fills a link stops all responses at once, as a cut
     /// does. On an equal link, the peers need as long for its bytes, and this node's first probe returns meanwhile.
-    async fn send_load_to_peers(&self, mut byte_count: u64) {
+    pub async fn send_load_to_peers(&self, mut byte_count: u64) {
         let (mut size, mut index) = (MAX_PROBE_BYTES / 4, 0);
         while byte_count > MIN_PROBE_BYTES * u64::from(ROUND_COUNT)
             && let Some(peer) = self.find_accepting_peer(index)

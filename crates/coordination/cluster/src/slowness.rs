@@ -228,7 +228,17 @@ impl HealthMonitor {
             ready(is_conclusive || tally.is_failing())
         });
         select(own_success.boxed(), verdict.boxed()).await;
-        *last_result = (tally.is_conclusive(), runtime.get_monotonic_time() + CHECK_TIME);
-        last_result.0
+        let is_slow = tally.is_conclusive() && !self.is_delay_explained().await;
+        *last_result = (is_slow, runtime.get_monotonic_time() + CHECK_TIME);
+        is_slow
+    }
+
+    /// Returns whether a backlog's bytes in flight take a peer half of this node's delay too. A drain would then only
+    /// fill the peers' links.
+    async fn is_delay_explained(&self) -> bool {
+        let (timeout, load) =
+            (self.directory.own.get_delay() / 2, self.log.estimate_queued_bytes());
+        self.may_have_backlog()
+            && self.runtime.run_with_timeout(timeout, self.send_load_to_peers(load)).await.is_none()
     }
 }

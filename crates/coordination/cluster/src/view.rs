@@ -110,6 +110,8 @@ pub struct Member {
     pub(crate) contact_times: Mutex<ContactTimes>,
     pub(crate) link: Mutex<Link>,
     pub(crate) detector: Mutex<FailureDetector>,
+    /// Wakes its check when a ping's result confirms its failure.
+    pub(crate) failure_signal: tokio::sync::Notify,
     /// False until it is known that this node's store is the member's, and not a copy of that.
     pub(crate) has_same_store: AtomicBool,
     /// Whether this node watches the member, and is about to find that it has failed.
@@ -406,6 +408,7 @@ impl View {
             contact_times: Mutex::default(),
             link: Mutex::default(),
             detector: Mutex::default(),
+            failure_signal: Default::default(),
             has_same_store: AtomicBool::new(false),
             is_suspected: AtomicBool::new(false),
             refusal_warning: Once::new(),

@@ -84,6 +84,9 @@ impl Watcher {
         self.start_due_check(&member);
         let result = self.health.messenger.ping(&member, MAX_TIMEOUT).await;
         member.detector.lock().record_ping(result, self.runtime.get_elapsed_time(send_time));
+        if matches!(result, PingResult::Gone | PingResult::Impaired) {
+            member.failure_signal.notify_waiters();
+        }
         self.start_due_check(&member);
     }
 
@@ -127,6 +130,7 @@ impl Watcher {
     /// Returns what has confirmed the member's failure, or `None` once it answers. It updates `last_votes`.
     async fn confirm_by_pings(&self, member: &Member, last_votes: &Mutex<Votes>) -> Option<String> {
         loop {
+            let failure = member.failure_signal.notified();
             match member.detector.lock().get_state() {
                 PingResult::Gone => return Some("another incarnation answers".to_owned()),
                 PingResult::Impaired => return Some("it asks for a takeover".to_owned()),
@@ -144,7 +148,7 @@ impl Watcher {
                 }
                 *last_votes.lock() = votes;
             }
-            self.runtime.sleep(PING_INTERVAL).await;
+            self.runtime.run_with_timeout(PING_INTERVAL, failure).await;
         }
     }
 

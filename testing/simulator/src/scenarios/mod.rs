@@ -569,7 +569,7 @@ pub enum Scenario {
     OneHangingProbe,
     /// The only busy node has a load far above the rate of all links.
     LoadFarAboveLinkRate,
-    /// Commits after an overload of links that have 1.3 times the demand. It fails.
+    /// Commits beside an overload of links that have 1.3 times the demand. It fails.
     OverloadOfNearlyFullLinks,
     /// One of two nodes pauses briefly, and then for good.
     PauseAfterShortPauses,

@@ -66,9 +66,9 @@ pub async fn run_fault_sequence(scales_base_load: bool) -> Result<(), Failure> {
     .await
 }
 
-/// Links of 1.3 times the demand get twice the load for 10 s. No commit that begins 5 s later may take over 5 s.
+/// Links of 1.3 times the demand get twice the load for 10 s. Each commit must succeed or be refused before its
+/// client's timeout.
 pub async fn run_overload_of_nearly_full_links() -> Result<(), Failure> {
-    const MAX_LATENCY: Duration = Duration::from_secs(5);
     let config = LoadConfig {
         database_bytes: 100_000,
         insert_share: 0.8,
@@ -81,14 +81,10 @@ pub async fn run_overload_of_nearly_full_links() -> Result<(), Failure> {
         load.rate_factor.set(2);
         sleep(DOUBLE_LOAD_DURATION).await;
         load.rate_factor.set(1);
-        let start_time = get_time() + MAX_LATENCY;
-        load.samples.replace(Some(Vec::new()));
         sleep(STEADY_DURATION).await;
-        let mut samples = load.samples.take().unwrap_or_default();
-        samples.retain(|sample| sample.start_time >= start_time);
-        let late_count = samples.iter().filter(|sample| sample.duration > MAX_LATENCY).count();
-        require(late_count == 0, || {
-            format!("after the overload, {late_count} of {} commits took over 5 s", samples.len())
+        let outcomes = load.outcomes.borrow();
+        require(outcomes.longest_commit < CLIENT_TIMEOUT, || {
+            format!("commits have timed out: {outcomes:?}")
         })
     })
     .await
