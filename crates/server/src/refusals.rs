@@ -191,6 +191,23 @@ mod tests {
         }
     }
 
+    /// The rates are those of one core at four times its capacity. The refusals that stay fill the clients' pools, in
+    /// which further requests time out.
+    #[test]
+    #[should_panic(expected = "known issue: refusals fall behind")]
+    fn refusals_keep_up_at_four_times_the_capacity() {
+        let start_time = Instant::now();
+        let queue = RefusalQueue::new(1, start_time);
+        let mut refusals = Vec::<Refusal>::new();
+        for now in (0..100).map(|index| start_time + Duration::from_millis(10 * index)) {
+            refusals
+                .extend((0..200).map(|_| Box::pin(queue.wait_for_turn(pending(), now)) as Refusal));
+            (0..18).for_each(|_| queue.record_response(|| now));
+            count_departures(&mut refusals);
+        }
+        assert!(refusals.len() <= 2 * MAX_HELD_COUNT, "known issue: refusals fall behind");
+    }
+
     /// Light tenants wait as long if they share that connection's pool, and health checks wait behind its reconnections.
     #[test]
     #[should_panic(expected = "known issue: a saturated node keeps the connection of a refusal")]
