@@ -70,14 +70,14 @@ impl Store {
             let mut hedge_delay = backoff.max(min_delay) + STORE_TIME_PER_BYTE * size as u32;
             // If a large transfer is slow for lack of bandwidth, each hedge makes it slower still.
             if size > MAX_SMALL_BYTES {
-                hedge_delay = hedge_delay.max(3 * limits.last_bulk_transfer.lock().get_duration());
-                // A client waits, so the delay grows only as far as the link's queue can explain it.
-                let max_delay = match may_be_awaited {
-                    true => hedge_delay.max(self.estimate_transfer_time(size)),
-                    false => Duration::MAX,
-                };
-                hedge_delay =
-                    (hedge_delay * (1 << hedge_count.min(8))).min(max_delay).min(4 * STALL_TIMEOUT);
+                let link_time = 3 * limits.last_bulk_transfer.lock().get_duration();
+                hedge_delay = hedge_delay.max(link_time);
+                // If a client waits and the link is fast, the attempts hang, and a longer delay gains nothing.
+                let is_link_fast =
+                    link_time.max(self.estimate_transfer_time(size)) <= MAX_RETRY_DELAY;
+                if !(may_be_awaited && is_link_fast) {
+                    hedge_delay = (hedge_delay * (1 << hedge_count.min(8))).min(4 * STALL_TIMEOUT);
+                }
             }
             attempt_count += 1;
             let mut result = {

@@ -78,17 +78,23 @@ impl KindState {
         }
     }
 
-    fn find_overdue_size(&self, now: Duration) -> Option<u64> {
+    /// With `has_queue`, large probes would lengthen the link's queue, so they wait for all of `SIZE_TIMEOUT`.
+    fn find_overdue_size(&self, has_queue: bool, now: Duration) -> Option<u64> {
         let sizes = self.operations.iter().flat_map(|operation| {
             let Operation { start_time, size, timeout_factor, size_timeout, is_repeated } =
                 *operation;
+            let full_timeout = SIZE_TIMEOUT * timeout_factor;
+            let size_timeout = match (has_queue, is_repeated) {
+                (true, _) => full_timeout,
+                (false, true) => size_timeout.min(MIN_SIZE_TIMEOUT * timeout_factor),
+                (false, false) => size_timeout,
+            };
             let timeouts = [
                 (MIN_PROBE_BYTES, AWAITED_TIMEOUT * timeout_factor),
                 (size.min(MAX_PROBE_BYTES), size_timeout),
-                (size.min(MAX_PROBE_BYTES), MIN_SIZE_TIMEOUT * timeout_factor),
-                (size, SIZE_TIMEOUT * timeout_factor),
+                (size, full_timeout),
             ];
-            timeouts.into_iter().take(if is_repeated { 4 } else { 2 }).filter_map(
+            timeouts.into_iter().take(2 + usize::from(is_repeated && !has_queue)).filter_map(
                 move |(size, timeout)| {
                     let successes = self.successes[get_size_class(size)];
                     let time = if is_repeated {
@@ -211,8 +217,9 @@ impl Store {
     /// that are about as large as `size`, or larger.
     pub fn get_progress(&self, method: Method, prefix: &str, size: u64) -> Progress {
         let now = self.runtime.get_monotonic_time();
+        let has_queue = 2 * self.get_log_latencies().recent >= Progress::QUEUE_LATENCY;
         self.shared.progress.update_kind(method, prefix, |kind| Progress {
-            overdue_size: kind.find_overdue_size(now),
+            overdue_size: kind.find_overdue_size(has_queue, now),
             success_count: kind.successes[get_size_class(size)].queued_count,
         })
     }
