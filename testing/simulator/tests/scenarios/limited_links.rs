@@ -69,7 +69,7 @@ fn peers_of_a_starved_node_fail_no_commit_at_peak_load() {
 #[should_panic(expected = "known issue: commits time out after an overload")]
 fn overload_of_nearly_full_links_times_out_no_commit() {
     let find_failure = |seed| list_failures(&[(Scenario::OverloadOfNearlyFullLinks, seed)]).pop();
-    let failure = (0..6).find_map(find_failure);
+    let failure = (0..16).find_map(find_failure);
     let is_timeout = |failure: &String| failure.starts_with("commits have timed out");
     assert!(failure.as_ref().is_none_or(is_timeout), "{failure:?}");
     assert!(failure.is_none(), "known issue: commits time out after an overload");
