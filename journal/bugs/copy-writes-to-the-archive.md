@@ -28,5 +28,6 @@ Another independent model tester found both on real processes.
 
 - A node with `--store-is-copy` named the archive of a *stopped* 0.5.0 after its copy. The original's recovery then had the copy's rows, and its upgrade was refused. Such a node now refuses an archive without a name (`copy-with-unnamed-archive`).
   Without that option, it refuses one whose `timeline` is over 2 s older than its own, since 0.5.0 wrote the main bucket's first (`undeclared-copy-with-unnamed-archive`). Each age is by its own store's clock.
+  That alone refused an original after a step or a drift of one clock, so the main `timeline` must also have been modified over 2 s after the time that it contains. A copy that keeps its modification times still passes.
   A cluster that has moved under 0.5.0 therefore needs `--adopt-archive` once.
 - `--adopt-archive` was dropped if the archive did not answer within 2 s, and the cluster never archived. With either option, a start now waits 30 s for the archive, and then fails (`archive-adoption-during-outage`).

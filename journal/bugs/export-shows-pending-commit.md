@@ -12,6 +12,7 @@ Found by an independent model audit, as an expected failure that no page listed.
 So if the owner is silent and nobody seals it, the export copies that batch to the other bucket. That equals a late upload by the owner, which the protocol allows at any time. The test is `takeover_discards_no_commit_of_an_export_without_one_log_bucket`.
 
 **Still open** with read-only credentials: every response is the same in both cases, and only a write can decide. The export warns, and `takeover_discards_no_commit_of_a_read_only_export_without_one_log_bucket` is expected to fail.
+A refusal was built and undone: it failed `export_shows_every_acknowledged_commit_without_one_log_bucket`, the promise that read access and two log stores suffice.
 A paused owner can also lack a last entry for a moment after it resumes.
 
 **Cost.** An export starts up to 2 s later beside a busy node, 5 s after a kill of all nodes, and 5 s more if that write is refused.

@@ -27,6 +27,8 @@ A recovery starts its replay again when it meets one.
 
 - The store's time must be over 5 s earlier, since it is that of the last read. Smaller errors stay ambiguous for as long.
 - It is the latest that the node has seen. If the store's clock has run backwards too, as on one machine, both periods have the same times, and those stay ambiguous.
+- Only an incarnation whose own clock has shown the commit's time corrects it. At first any did, and a tester rebooted a host of node and store with a clock an hour behind: right times were lowered, and earlier states silently had later commits (`restart-with-slow-clocks`).
+  **So it is still open** if the owner restarts or gives the shard away before the correction. That needs the store's latest time as durable state, from its heartbeats' modification times, which was not built.
 - The correction has the later of the two times. With the node's alone, a clock that is a little behind would have put correct commits too early.
 - The states between the wrong commit and its correction lack that commit, as its time says.
 

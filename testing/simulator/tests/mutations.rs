@@ -136,6 +136,8 @@ define_mutation_tests! {
         IgnoreCopyMarks in RecoveryWithoutFork violates P1Durability,
     archiving_a_base_before_its_chunks_is_caught:
         ArchiveBaseBeforeChunks in BaseWithUnarchivedCopyMark violates P1Durability,
+    correcting_the_times_of_earlier_incarnations_is_caught:
+        CorrectEarlierIncarnations in RestartWithSlowClocks violates P1Durability,
     returning_unarchived_usage_is_caught:
         ReturnUnarchivedUsage in UsageBeforeBase violates P1Durability,
     adopting_any_backup_options_is_caught:

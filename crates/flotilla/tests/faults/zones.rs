@@ -200,7 +200,9 @@ async fn export_shows_every_acknowledged_commit_without_one_log_bucket() -> Resu
     cluster.kill_all_nodes();
     cluster.get_log_store(0).process.kill();
 
-    let dump = fixture.require_bucket_command(&["export", "app", "-"]).await?.stdout;
+    let Output { stdout: dump, stderr, .. } =
+        fixture.require_bucket_command(&["export", "app", "-"]).await?;
+    ensure!(String::from_utf8(stderr)?.contains("a takeover may discard them"));
     ensure!(dump.len() > 400_000 && String::from_utf8(dump)?.contains("'small'"));
     cluster.get_log_store(1).process.kill();
     let output = fixture.run_bucket_command(&["export", "app", "-"]).await?;

@@ -110,6 +110,8 @@ pub enum Mutation {
     ArchiveBaseBeforeChunks,
     /// A caller gets usage totals that are in no record and no archived base.
     ReturnUnarchivedUsage,
+    /// An incarnation corrects commit times that its own clock has never shown.
+    CorrectEarlierIncarnations,
     /// A bucket whose objects a tool has rewritten counts as the original.
     IgnoreModificationTimes,
     /// A log keeps no unarchived record for a successor.

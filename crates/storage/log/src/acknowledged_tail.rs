@@ -1,5 +1,6 @@
 //! Reads the end of a log without the entries that its owner still has as pending, which a later read may lack.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use flotilla_format::keys::{format_node_key, format_slot_key};
@@ -21,10 +22,12 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_UPLOADS: usize = 64;
 
 /// Like `read_log_tail`, but waits until the owner or a sealer has decided the last entries. Those of a silent owner
-/// stay, since it may have acknowledged them, and are made durable if the credentials allow that.
+/// stay, since it may have acknowledged them, and are made durable if the credentials allow that. Otherwise it sets
+/// `is_undecided`.
 pub async fn read_acknowledged_log_tail(
     store: &Store,
     incarnation: IncarnationId,
+    is_undecided: &AtomicBool,
 ) -> Result<(NodeRecord, Vec<LogEntry>), ObjectError> {
     let (runtime, key) = (store.get_runtime(), format_node_key(incarnation));
     let first_counter = read_heartbeat(store, incarnation).await.unwrap_or_default().0;
@@ -32,7 +35,7 @@ pub async fn read_acknowledged_log_tail(
     let (mut last_counter, mut change_time) = (first_counter, runtime.get_monotonic_time());
     while !entries.is_empty() {
         if runtime.get_elapsed_time(change_time) >= SILENCE_TIMEOUT {
-            if complete_uploads(store, incarnation, &record).await {
+            if complete_uploads(store, incarnation, &record, is_undecided).await {
                 // A sealer may have been first.
                 return read_log_tail(store, incarnation).await;
             }
@@ -59,7 +62,12 @@ pub async fn read_acknowledged_log_tail(
 
 /// Without one bucket, a batch in only one of the others may be acknowledged, or a sealer may discard it. This copies
 /// each such batch to a quorum, as a late upload of its owner could. Returns whether there was one.
-async fn complete_uploads(store: &Store, incarnation: IncarnationId, record: &NodeRecord) -> bool {
+async fn complete_uploads(
+    store: &Store,
+    incarnation: IncarnationId,
+    record: &NodeRecord,
+    is_undecided: &AtomicBool,
+) -> bool {
     let buckets = &BucketSet::open(store, &record.log_buckets).await;
     let mut listing = list_slots(buckets, incarnation, record.first_slot, true).await;
     listing.slots.retain(|_, listed| (1..buckets.quorum_size).contains(&listed.batch_count));
@@ -77,10 +85,7 @@ async fn complete_uploads(store: &Store, incarnation: IncarnationId, record: &No
             buckets.collect_responses(false, upload).await;
         });
     if store.get_runtime().run_with_timeout(UPLOAD_TIMEOUT, upload_batches).await.is_none() {
-        tracing::warn!(
-            %incarnation,
-            "the last commits of a stopped node are in only one log store and cannot be copied, so a takeover may discard them"
-        );
+        is_undecided.store(true, Ordering::Relaxed);
     }
     true
 }

@@ -91,6 +91,8 @@ pub struct BucketReader {
     readers: LogReaders,
     logs: Mutex<BTreeMap<IncarnationId, Result<Arc<OwnerLog>, ObjectError>>>,
     omits_pending_commits: AtomicBool,
+    /// Whether it has read commits that a takeover may discard.
+    pub has_undecided_commits: AtomicBool,
 }
 
 impl BucketReader {
@@ -100,7 +102,15 @@ impl BucketReader {
         let page_store = PageStore::new(store.clone(), Arc::new(NoCacheDevice), cache_config);
         let readers = LogReaders::new(store.clone());
         let (logs, omits_pending_commits) = Default::default();
-        Ok(Self { shard_count, store, page_store, readers, logs, omits_pending_commits })
+        Ok(Self {
+            shard_count,
+            store,
+            page_store,
+            readers,
+            logs,
+            omits_pending_commits,
+            has_undecided_commits: AtomicBool::new(false),
+        })
     }
 
     /// Call it before the first read, which then shows no commit that a node may lack later. That costs a heartbeat
@@ -319,7 +329,9 @@ impl BucketReader {
 
     async fn read_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {
         let (record, tail) = match self.omits_pending_commits.load(Ordering::Relaxed) {
-            true => read_acknowledged_log_tail(&self.store, owner).await?,
+            true => {
+                read_acknowledged_log_tail(&self.store, owner, &self.has_undecided_commits).await?
+            }
             false => read_log_tail(&self.store, owner).await?,
         };
         Ok(Arc::new(OwnerLog {

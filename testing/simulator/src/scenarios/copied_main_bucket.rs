@@ -313,14 +313,22 @@ pub async fn run_copy_with_unnamed_archive(main_name: &'static str) -> Result<()
     let cluster = create_stopped_cluster_with_archive().await?;
     remove_main_name_from_archive(&cluster);
     cluster.store.touch_object(&format_bucket_key(Some(ARCHIVE_BUCKET), TIMELINE_KEY));
-    require_no_archive_write(&cluster, main_name).await?;
+    // The declared copy is refused without new modification times.
+    require_no_archive_write(&cluster, main_name, main_name != COPY_NAME).await?;
     require_archiving(&cluster).await
+}
+
+/// The same for an undeclared copy that has kept the modification times.
+pub async fn run_exact_copy_with_unnamed_archive() -> Result<(), Failure> {
+    let cluster = create_stopped_cluster_with_archive().await?;
+    remove_main_name_from_archive(&cluster);
+    require_no_archive_write(&cluster, crate::environment::UNDECLARED_COPY_NAME, false).await
 }
 
 /// A node on a copy with the name of its stopped original names that one's archive.
 pub async fn run_namesake_with_archive() -> Result<(), Failure> {
     let cluster = create_stopped_cluster_with_archive().await?;
-    require_no_archive_write(&cluster, MAIN_NAME).await?;
+    require_no_archive_write(&cluster, MAIN_NAME, true).await?;
     require_archiving(&cluster).await
 }
 
@@ -334,12 +342,12 @@ async fn require_archiving(cluster: &Rc<Cluster>) -> Result<(), Failure> {
 async fn require_no_archive_write(
     cluster: &Cluster,
     main_name: &'static str,
+    has_new_times: bool,
 ) -> Result<(), Failure> {
     let options = CopyOptions { main_name, log_bucket_numbers: Vec::new(), allows_adoption: false };
     let (copy, writes) =
         (cluster.create_copy_node(options).machine, observe_archive_writes(cluster, true));
-    // The declared copy is refused without that evidence.
-    if main_name != COPY_NAME {
+    if has_new_times {
         touch_copied_objects(cluster).await;
     }
     let outage = random::generate_bool(0.5).then(|| cut_copy_from_archive(cluster));

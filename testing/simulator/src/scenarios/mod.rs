@@ -85,6 +85,10 @@ pub enum Scenario {
     BaseWithUnarchivedCopyMark,
     /// A caller gets usage totals whose manifest is not archived yet.
     UsageBeforeBase,
+    /// A node restarts while its clock and the store's are behind.
+    RestartWithSlowClocks,
+    /// A node restarts directly after a commit by its fast clock.
+    RestartAfterFastCommit,
     /// A fork and the deletion of its source are archived between two attempts at a recovery.
     ContinuedRecovery,
     /// The owner dies between a restore's commit and its response.
@@ -259,6 +263,8 @@ pub enum Scenario {
     CopyWithUnnamedArchive,
     /// The same without `--store-is-copy`.
     UndeclaredCopyWithUnnamedArchive,
+    /// The same if the copy has kept the modification times.
+    ExactCopyWithUnnamedArchive,
     /// A node starts on a copy with the original's name, whose generation is damaged.
     CopyWithDamagedGeneration,
     /// A stopped cluster with log buckets has a damaged generation.
@@ -785,6 +791,12 @@ impl Scenario {
             }
             Self::ContinuedRecovery => history::forks::run_continued_recovery().await,
             Self::RecoveryWithoutFork => history::forks::run_recovery_without_fork().await,
+            Self::RestartWithSlowClocks => {
+                history::wrong_clocks::run_restart_with_slow_clocks().await
+            }
+            Self::RestartAfterFastCommit => {
+                history::wrong_clocks::run_restore_after_fast_commit(true).await
+            }
             Self::UsageBeforeBase => history::usage::run_usage_before_base().await,
             Self::BaseWithUnarchivedCopyMark => {
                 history::forks::run_base_with_unarchived_copy_mark().await
@@ -806,7 +818,7 @@ impl Scenario {
                 history::wrong_clocks::run_recovery_after_fast_commit().await
             }
             Self::RestoreAfterFastCommit => {
-                history::wrong_clocks::run_restore_after_fast_commit().await
+                history::wrong_clocks::run_restore_after_fast_commit(false).await
             }
             Self::DeletionBySlowClock => history::wrong_clocks::run_deletion_by_slow_clock().await,
             Self::RecoveriesNearHorizon => history::policy::run_recoveries_near_horizon().await,
@@ -952,6 +964,9 @@ impl Scenario {
                     crate::environment::UNDECLARED_COPY_NAME,
                 )
                 .await
+            }
+            Self::ExactCopyWithUnnamedArchive => {
+                copied_main_bucket::run_exact_copy_with_unnamed_archive().await
             }
             Self::CopyWithSameArchive => copied_main_bucket::run_copy_with_same_archive().await,
             Self::RehearsedUpgrade => copied_main_bucket::run_rehearsed_upgrade().await,

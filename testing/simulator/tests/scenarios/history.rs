@@ -76,6 +76,27 @@ fn database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired() {
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: only its own incarnation corrects a commit by a fast clock"
+)]
+fn database_has_recent_states_after_a_commit_by_the_fast_clock_of_an_earlier_owner() {
+    let failure_count = super::count_failures(
+        Scenario::RestartAfterFastCommit,
+        1,
+        "the export of a recent state failed",
+    );
+    assert_eq!(
+        failure_count, 0,
+        "known issue: only its own incarnation corrects a commit by a fast clock"
+    );
+}
+
+#[test]
+fn restart_with_slow_clocks_changes_no_earlier_state() {
+    assert_seeds_pass(Scenario::RestartWithSlowClocks, 4);
+}
+
+#[test]
 fn earlier_states_are_exact_once_a_commit_by_a_fast_clock_is_corrected() {
     assert_seeds_pass(Scenario::RestoresAfterFastNode, 12);
     assert_seeds_pass(Scenario::ChangesAfterFastCommit, 24);

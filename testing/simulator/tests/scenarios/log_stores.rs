@@ -173,6 +173,14 @@ fn undeclared_copy_does_not_take_the_archive_of_an_earlier_release() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a copy with equal times takes an unnamed archive")]
+fn copy_with_equal_times_does_not_take_the_archive_of_an_earlier_release() {
+    let failure_count =
+        count_failures(Scenario::ExactCopyWithUnnamedArchive, 2, "a copy has written");
+    assert_eq!(failure_count, 0, "known issue: a copy with equal times takes an unnamed archive");
+}
+
+#[test]
 fn copy_adopts_the_archive_of_a_stopped_original() {
     assert_seeds_pass(Scenario::ArchiveAdoption, 6);
 }

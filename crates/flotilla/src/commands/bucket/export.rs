@@ -36,6 +36,12 @@ pub fn export_from_bucket(arguments: &BucketExportArguments) -> Result<()> {
             }
             Format::Sql => export_dump(&bucket, name, &mut output).await?,
         }
+        if bucket.reader.has_undecided_commits.load(std::sync::atomic::Ordering::Relaxed) {
+            eprintln!(
+                "warning: the last commits of a stopped node are in only one reachable log store and cannot be \
+                 copied, so a takeover may discard them"
+            );
+        }
         output.commit_output(arguments.bucket.json)
     })
 }

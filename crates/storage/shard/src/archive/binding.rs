@@ -39,7 +39,8 @@ pub enum BindingError {
     Empty(String),
     #[error(
         "it belongs to {0}, of which --store is a copy. Give the copy another --archive, or none, with \
-         --change-archive. Only if the original will never run again, keep the archive and pass --adopt-archive"
+         --change-archive. Only if --store is the original, or that will never run again, keep the archive and pass \
+         --adopt-archive"
     )]
     OtherMainBucket(String),
     #[error(
@@ -220,10 +221,14 @@ fn compute_age(store: &Store, object: &StoredObject) -> Option<u64> {
     store.get_server_time()?.as_secs().checked_sub(object.modified_time?)
 }
 
-/// Also returns the age of one that has existed.
+/// Also returns the age of one whose modification time is later than its own `start_time_ms`, as in a copy. The ages
+/// alone would also differ after a step or a drift of one store's clock.
 async fn read_or_create_timeline(store: &Store) -> Result<(Timeline, Option<u64>), ObjectError> {
     if let Some(object) = store.get(TIMELINE_KEY, None).await {
-        return Ok((decode_object(TIMELINE_KEY, &object.bytes)?, compute_age(store, &object)));
+        let timeline: Timeline = decode_object(TIMELINE_KEY, &object.bytes)?;
+        let max_time = timeline.start_time_ms / 1000 + MAX_AGE_ERROR_SECONDS;
+        let is_rewritten = object.modified_time > Some(max_time);
+        return Ok((timeline, compute_age(store, &object).filter(|_| is_rewritten)));
     }
     let runtime = store.get_runtime();
     let (id, start_time_ms) =

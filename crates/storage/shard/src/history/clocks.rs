@@ -11,6 +11,8 @@ use crate::{Shard, ShardContext};
 
 /// The store's time has a resolution of a second, and is that of the last read.
 const MAX_STORE_TIME_LAG_MS: u64 = 5000;
+/// Commits write `max_own_time_ms` only once in this time.
+const OWN_TIME_STEP_MS: u64 = 1000;
 
 impl ShardContext {
     /// Returns whether the store's clock is closer to `last_time_ms`, that of a database's previous commit, than to the
@@ -35,11 +37,20 @@ impl ShardContext {
         Some(self.max_store_time_ms.fetch_max(time_ms, Relaxed).max(time_ms))
     }
 
-    /// Returns whether this node's `time_ms` and the store's clock both show that a fast clock has timed the last
-    /// commit of `database`. If the store's clock has run backwards too, neither time is known to be wrong.
+    pub(crate) fn record_own_time(&self, time_ms: u64) {
+        if time_ms > self.max_own_time_ms.load(Relaxed) {
+            self.record_store_time();
+            self.max_own_time_ms.fetch_max(time_ms + OWN_TIME_STEP_MS, Relaxed);
+        }
+    }
+
+    /// Returns whether this incarnation's clock has shown the time of the last commit of `database` while the store's
+    /// has not, and is now at the earlier `time_ms`. Otherwise both clocks may be behind, and that commit's time right.
     fn has_future_commit(&self, database: &Database, time_ms: u64) -> bool {
         let last_time_ms = database.metadata.last_commit_at_ms;
         time_ms < last_time_ms
+            && (last_time_ms <= self.max_own_time_ms.load(Relaxed)
+                || is_mutated(Mutation::CorrectEarlierIncarnations))
             && database.unlogged.is_empty()
             && self
                 .record_store_time()

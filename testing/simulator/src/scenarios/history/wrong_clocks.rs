@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_node::{HistoryOperation, Operation};
+use flotilla_node::{HistoryOperation, Operation, Timestamp};
 
 use super::archive::wait_until_archived;
 use super::archive_rules::{SECOND, configure_cluster, require_exact_recovery, start_cluster};
@@ -81,19 +81,52 @@ pub async fn run_changes_after_fast_commit() -> Result<(), Failure> {
     Ok(())
 }
 
-/// Once a commit by a fast clock is older than the retention, its database has its recent states.
-pub async fn run_restore_after_fast_commit() -> Result<(), Failure> {
+/// Once a commit by a fast clock is older than the retention, its database has its recent states. With `has_restart`, the
+/// node is killed before its clock is corrected.
+pub async fn run_restore_after_fast_commit(has_restart: bool) -> Result<(), Failure> {
     let mut config = configure_cluster(1, 1);
     (config.node.history_retention, config.node.snapshot_period) = (RETENTION, 2 * SECOND);
     let cluster = &start_cluster(config).await?;
     let timelines = create_timelines(cluster, 1).await?;
     run_with_clock_error(cluster, CLOCK_ERROR_MS, timelines[0].write_rows(WRITE_SCRIPT)).await?;
+    if has_restart {
+        cluster.machines[0].kill();
+        cluster.start_machines(1).await?;
+    }
     update_rows(&timelines, 4 * MINUTE, SECOND).await?;
     let time = get_timestamp();
     update_rows(&timelines, 5 * SECOND, SECOND).await?;
     let result = timelines[0].take_sample(time).await.result;
     let file = result.map_err(|error| format!("the export of a recent state failed: {error}"))?;
     Ok(timelines[0].check_recovered_file(Some(&file), time, time)?)
+}
+
+/// A node restarts while its clock and the store's are behind, and only another database commits. The simulated store's
+/// clock can only be ahead, so that counts as the right time.
+pub async fn run_restart_with_slow_clocks() -> Result<(), Failure> {
+    let mut config = configure_cluster(1, 1);
+    config.node.snapshot_period = 2 * SECOND;
+    let cluster = &start_cluster(config).await?;
+    let timelines = create_timelines(cluster, 2).await?;
+    let advance_clocks = async || {
+        *cluster.store.clock_error.lock() = Duration::from_millis(CLOCK_ERROR_MS as u64);
+        let process = cluster.machines[0].get_process().expect("the only node runs");
+        process.platform.set_wall_clock_error(CLOCK_ERROR_MS);
+        sleep(10 * SECOND).await;
+    };
+    advance_clocks().await;
+    let file = timelines[0].client.export_file(None).await.map_err(|error| error.to_string())?;
+    let time = Timestamp(get_timestamp().0 + CLOCK_ERROR_MS as u64);
+    sleep(SECOND).await;
+    timelines[0].write_rows(WRITE_SCRIPT).await?;
+    cluster.machines[0].kill();
+    *cluster.store.clock_error.lock() = Duration::ZERO;
+    cluster.start_machines(1).await?;
+    update_rows(&timelines[1..], 10 * SECOND, SECOND).await?;
+    advance_clocks().await;
+    let sample = timelines[0].take_sample(time).await.result.map_err(|error| error.to_string())?;
+    let error = || Failure::from_loss("an earlier state has a later commit".to_owned());
+    (sample == file).then_some(()).ok_or_else(error)
 }
 
 /// The history has a database directly after its deletion by a clock that is behind by more than the retention.
