@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use flotilla_testkit::ADMIN_TOKEN;
+use anyhow::ensure;
+use flotilla_testkit::{ADMIN_TOKEN, wait_until};
 use futures::SinkExt;
 use serde_json::json;
 use tokio_tungstenite::tungstenite::Message;
@@ -142,6 +143,29 @@ async fn closed_socket_rolls_back_its_transaction() {
     assert_eq!(socket.receive_close_code().await, 1000);
     client.execute_sql("app", &[INSERT]).await.unwrap();
     assert_eq!(count_items(&client).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closed_socket_rolls_back_a_transaction_that_its_running_request_began() {
+    let config = configure_cluster(1)
+        .with_node_flag("--statement-timeout", "10m")
+        .with_node_flag("--transaction-timeout", "10m");
+    let (cluster, client) = start_cluster(config).await;
+    let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+    // It must outlast the time for which the request of a closed socket is always awaited.
+    let slow_query = "SELECT count(*) FROM generate_series(1, 150000000)";
+    let steps = ["BEGIN IMMEDIATE", INSERT, slow_query].map(|sql| json!({"stmt": {"sql": sql}}));
+    socket.send_request(json!({"type": "batch", "stream_id": 1, "batch": {"steps": steps}})).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    socket.stream.send(Message::Close(None)).await.unwrap();
+    // A second writer would end the transaction by itself.
+    let check_counter = || async {
+        let count = cluster.sum_metric("flotilla_sql_abandoned_transactions_total").await?;
+        ensure!(count == 1.0, "{count} transactions are rolled back");
+        Ok(())
+    };
+    wait_until("the transaction is rolled back", check_counter).await.unwrap();
+    assert_eq!(count_items(&client).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -113,6 +113,13 @@ pub fn is_in_transaction(baton: &RawValue) -> bool {
     continues_transaction(&encode_close_pipeline(baton))
 }
 
+/// Also true if the keyword is inside a name or a value of `body`.
+pub fn may_begin_transaction(body: &[u8]) -> bool {
+    [&b"begin"[..], b"savepoint"]
+        .iter()
+        .any(|keyword| body.windows(keyword.len()).any(|text| text.eq_ignore_ascii_case(keyword)))
+}
+
 pub fn encode_close_pipeline(baton: &RawValue) -> Bytes {
     format!(r#"{{"baton":{baton},"requests":[{{"type":"close"}}]}}"#).into()
 }

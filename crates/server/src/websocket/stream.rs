@@ -16,7 +16,7 @@ use super::messages::{ErrorJson, JsonText, RequestResult};
 use super::outbox::Responder;
 use super::pipeline::{
     PipelineOutcome, SqlWork, decode_cursor, decode_pipeline, encode_close_pipeline,
-    find_interruption, is_in_transaction,
+    find_interruption, is_in_transaction, may_begin_transaction,
 };
 use crate::budget::{Reservation, attach_reservation};
 use crate::clients::{SocketClient, django};
@@ -26,7 +26,7 @@ use crate::exporter::Interface;
 
 /// Bounds the wait for a client that does not answer a ping.
 const PONG_TIMEOUT: Duration = Duration::from_secs(1);
-/// A request of a closed socket has this long to return the baton with which its stream can be rolled back.
+/// A request of a closed socket has this long to return the baton with which its stream can be closed.
 const ABANDONED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub enum Action {
@@ -263,13 +263,16 @@ impl Stream {
         let baton = self.baton.as_ref().map(|(baton, _)| baton.clone());
         let byte_count = work.message.len() + stored_bytes;
         let is_cursor = work.is_cursor;
+        let has_transaction = self.has_transaction();
         let encode = move || {
             let body = work.encode_body(baton.as_deref(), closes_stream);
-            attach_reservation(body, (work.reservation, sql_reservation))
+            let needs_baton = has_transaction || (!closes_stream && may_begin_transaction(&body));
+            (attach_reservation(body, (work.reservation, sql_reservation)), needs_baton)
         };
-        let body = state.process_bytes(byte_count, encode).await;
+        let (body, needs_baton) = state.process_bytes(byte_count, encode).await;
         let endpoint = if is_cursor { Endpoint::Cursor } else { Endpoint::Pipeline };
-        let (body, position) = self.execute_request(credential.clone(), endpoint, body).await?;
+        let (body, position) =
+            self.execute_request(credential.clone(), endpoint, body, needs_baton).await?;
         let reader = position.map(|position| {
             (CursorReader::new(state.clone(), database.clone(), position), credential.clone())
         });
@@ -286,11 +289,13 @@ impl Stream {
         Ok((result, reader))
     }
 
+    /// With `needs_baton`, a closed socket still awaits the response, so that it can roll back.
     async fn execute_request(
         &self,
         credential: Credential,
         endpoint: Endpoint,
         body: Bytes,
+        needs_baton: bool,
     ) -> Result<(Bytes, Option<CursorPosition>), ApiError> {
         let options =
             SqlOptions { allows_streaming: endpoint == Endpoint::Cursor, ..endpoint.into() };
@@ -304,7 +309,7 @@ impl Stream {
             biased;
             result = self.context.state.execute_sql(Request { body, ..request }) => result,
             // The owner would give a transaction's request its statement timeout anyway.
-            () = abandonment, if !self.has_transaction() => {
+            () = abandonment, if !needs_baton => {
                 Err(ApiError::new(ErrorCode::OutcomeUnknown, "the socket has closed"))
             }
         }
@@ -365,7 +370,7 @@ impl Stream {
     async fn close_on_owner(&mut self) {
         if let Some((baton, credential)) = self.baton.take() {
             let body = encode_close_pipeline(&baton);
-            if self.execute_request(credential, Endpoint::Pipeline, body).await.is_err() {
+            if self.execute_request(credential, Endpoint::Pipeline, body, false).await.is_err() {
                 self.abort_transaction(&baton).await;
             }
         }
