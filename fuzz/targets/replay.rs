@@ -65,6 +65,7 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
         segments: vec![SegmentRef { id: 1, index_length }],
         damaged_slot: None,
         log_buckets: Vec::new(),
+        archived_sequences: Default::default(),
     };
     let metadata = DatabaseMetadata {
         id: database_id,
