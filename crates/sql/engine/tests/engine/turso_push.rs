@@ -261,6 +261,29 @@ fn push_runs_the_actions_of_children_that_match_only_by_collation_or_affinity() 
 }
 
 #[test]
+fn push_cascades_the_key_that_the_parent_has_stored() {
+    for (parent_type, new_keys, expected_key) in [
+        ("TEXT", json!([77]), "'77'"),
+        ("TEXT", json!([77, 78]), "'78'"),
+        ("INTEGER", json!(["77"]), "77"),
+        ("REAL", json!([77]), "77.0"),
+        ("TEXT COLLATE NOCASE", json!(["B", "b"]), "'B'"),
+    ] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            &format!("CREATE TABLE parent (id INTEGER PRIMARY KEY, code {parent_type} UNIQUE)"),
+            "CREATE TABLE child (code REFERENCES parent (code) ON UPDATE CASCADE)",
+            "INSERT INTO parent VALUES (1, 'a')",
+            "INSERT INTO child VALUES ('a')",
+        ]);
+        let update = r#"UPDATE "parent" SET "code" = ? WHERE "id" = ?"#;
+        let changes = new_keys.as_array().unwrap().iter().map(|key| (update, json!([key, 1])));
+        assert_eq!(send_push(&client, 1, &Vec::from_iter(changes)), None, "{new_keys}");
+        assert_eq!(client.execute("SELECT quote(code) FROM child"), expected_key, "{new_keys}");
+    }
+}
+
+#[test]
 fn push_may_drop_a_table_of_which_no_other_is_a_copy() {
     let mut client = create_shop();
     client.execute_all(&["CREATE TABLE empty (id)", "CREATE TABLE older (id, value, time)"]);

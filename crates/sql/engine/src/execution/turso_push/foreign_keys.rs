@@ -158,6 +158,32 @@ impl ForeignKeyActions {
         Ok(())
     }
 
+    /// Call it after that step. Its arguments lack the parent's affinity, which the children's new values need.
+    pub fn load_stored_keys(
+        &mut self,
+        connection: &Connection,
+        step_index: usize,
+    ) -> Result<(), Failure> {
+        let removals = self.removals.iter_mut().rev();
+        for Removal { key, new_values, .. } in
+            removals.take_while(|removal| removal.step_index == step_index)
+        {
+            let Some(values) = new_values else { continue };
+            let sql = format!(
+                "SELECT {} FROM main.{} WHERE {}",
+                key.join_columns(", ", |_, column| quote_identifier(&column.parent)),
+                quote_identifier(&key.parent),
+                key.join_columns(" AND ", |index, column| {
+                    format!("{} = ?{}", quote_identifier(&column.parent), index + 1)
+                }),
+            );
+            if let Some(stored_values) = query(connection, &sql, values)?.pop() {
+                *values = stored_values;
+            }
+        }
+        Ok(())
+    }
+
     /// Call it before the step that runs the INSERT `change`, which would overwrite a row whose DELETE is lost.
     pub fn record_reused_descendants(
         &mut self,

@@ -218,7 +218,8 @@ impl Execution<'_> {
         }
         match change {
             Some(change) => self.with_connection(StatementKind::Query, |connection, _| {
-                push.check_row_change(connection, &change, &statement.arguments)
+                push.check_row_change(connection, &change, &statement.arguments)?;
+                push.actions.load_stored_keys(connection, index)
             }),
             None if is_schema_change => self
                 .with_connection(StatementKind::Query, |connection, _| {
