@@ -8,6 +8,8 @@
 | Overload; a zone's loss at peak load; active data beyond the cache | [overload.md](overload.md), [fleet.md](fleet.md#the-loss-of-a-zone-with-a-reserve-and-full-caches), [full-cache.md](full-cache.md) |
 | Defects of clients | [client-defects.md](client-defects.md), [replica-client-defects.md](replica-client-defects.md), [turso-push.md](turso-push.md), [turso-push-fails-on-dropped-objects.md](bugs/turso-push-fails-on-dropped-objects.md), [python-repeated-reads.md](python-repeated-reads.md) |
 | libSQL replicas of an older snapshot | [libsql-frame-numbers.md](libsql-frame-numbers.md) |
+| A commit by a fast clock | [one-change-by-a-wrong-clock.md](bugs/one-change-by-a-wrong-clock.md) |
+| A lost `origin-time` | [lost-origin-time.md](bugs/lost-origin-time.md) |
 | Tokens and clocks | [tokens-and-clocks.md](bugs/tokens-and-clocks.md) |
 | Cursors and exports across moves; streams | [cursors-across-moves.md](cursors-across-moves.md), [streams-left-open.md](streams-left-open.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
@@ -35,6 +37,10 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
+- The message that the previous log stores are no longer needed did not come in 1 of 42 runs. By reading, it is lost if the reporting node starts just after the last old log is collected.
+- A node whose downloads hang only above 2 MiB may be fenced after each join. A burst may fence a node whose link is much slower than its peers'.
+- On links of 0.6 MB/s, a debug build committed 7% less than an earlier release build, and 22% in one pair of four.
+- A recovery with `--timestamp` keeps an engine entry for each changed database: 954 MB at 40,000, and not tried at 400,000.
 - A copy whose original had deleted its log once lacked its last second without an error.
 - With a long `--read-lease`, a sealed and isolated node may keep writing reports, and stop a starting node's archiver.
 - Two recoveries from 0.5.0's part of an archive exited with 4 without naming an incomplete database. One missing blob may block the restores of every database in its history step.
@@ -69,6 +75,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - `silent-nodes.lua` cannot tell a full node from a frozen one over TLS. A Kubernetes Service still uses a node that reaches the store but no peer.
 - Unread WebSocket responses are in no account. `COMMIT; BEGIN IMMEDIATE` in one request keeps the old lock time. The recount of deferred keys ignores `cancel`.
 - Abandoned read transactions may exhaust a database's 256 streams. Chromium's fragmented WebSocket messages may wait for buffers as chunked bodies do.
+- Any client's `ROLLBACK` lets a replica's pull reserve the rate limit, which might starve writers.
 - In an outage of the store, a rate-limited request, `cancel` and an invalid baton wait for the request timeout.
 
 **SQL and clients**

@@ -9,6 +9,7 @@ Those that the server can see are [refused](turso-push.md).
 | Turso: `ALTER TABLE ... RENAME`, `CREATE VIEW` or `CREATE TRIGGER` | No step for it | The program without that statement |
 | Turso: `CREATE TABLE u AS SELECT * FROM t` | `CREATE TABLE IF NOT EXISTS u (id INT, a, b);`, and no row | That `CREATE TABLE` |
 | Turso: an upsert that sets the key `'a'` to `'z'` | `INSERT INTO "t"("a", "b") VALUES ('z', 1) ON CONFLICT("a") DO UPDATE ...` | An insert of `'z'` |
+| Turso: with its keys on, a `DELETE` of the parent `'a'` beside `'A'`, whose children's column has `NOCASE` | A `DELETE` for the children of both (inferred from the rows of both sides, not captured) | The program with those `DELETE`s |
 | libSQL: `execute("BEGIN")`, `execute("DELETE ...")` | `BEGIN;`, then `ROLLBACK;` with `close`, then the `DELETE` on a new stream. The client's pool rolls back a connection that returns to it, also on a local file | `BEGIN`, `ROLLBACK`, `DELETE` |
 | libSQL: a script with `PRAGMA busy_timeout = 5` | None. Its parser takes a script with an unsupported statement for a read. The next sync is `GET /sync/G/1/129` | A sync without the script |
 | libSQL: a local write and `PRAGMA wal_checkpoint(TRUNCATE)` | None, and the WAL then has no frame to compare | The same |

@@ -216,6 +216,18 @@ testKnownIssue("Turso's update of a key keeps another writer's row with that key
   return hasRows(server, "SELECT value FROM items WHERE code = 'b'", [4]);
 });
 
+testKnownIssue("Turso's cascade keeps another parent's child with NOCASE", async () => {
+  const { server, replica } = await prepareTursoPush(
+    `CREATE TABLE parents (code TEXT PRIMARY KEY); INSERT INTO parents VALUES ('a'), ('A');
+     CREATE TABLE children (
+       id INTEGER PRIMARY KEY, code TEXT COLLATE NOCASE REFERENCES parents ON DELETE CASCADE);
+     INSERT INTO children VALUES (1, 'a'), (2, 'A')`,
+    "PRAGMA foreign_keys = ON; DELETE FROM parents WHERE code = 'a'",
+  );
+  await replica.push();
+  return hasRows(server, LIST_CHILDREN, [2]);
+});
+
 testKnownIssue("Turso pushes an UPDATE in the batch before a DROP COLUMN", async () => {
   const [database, server] = await createServer(ITEMS);
   const replica = await connect({

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, get_database_name};
 use flotilla_format::archive::TIMELINE_KEY;
-use flotilla_format::keys::{GENERATION_KEY, GENERATION_MARKER_PREFIX};
+use flotilla_format::keys::{GENERATION_KEY, GENERATION_MARKER_PREFIX, ORIGIN_TIME_KEY};
 use flotilla_node::Operation;
 
 use super::history::archive::require_complete_time;
@@ -158,6 +158,26 @@ pub async fn run_adoption_by_copy() -> Result<(), Failure> {
     cluster.machines[0].start();
     sleep(RUN_TIME).await;
     require(cluster.machines[0].get_node().is_none(), || "the original has started".to_owned())
+}
+
+/// A cluster that has moved loses `origin-time`, and starts again without the option that adopts its log buckets.
+pub async fn run_loss_of_origin_time() -> Result<(), Failure> {
+    let cluster = create_stopped_cluster().await?;
+    let log_bucket_numbers = cluster.get_log_bucket_numbers();
+    let options = CopyOptions { main_name: COPY_NAME, log_bucket_numbers, allows_adoption: true };
+    let copy = cluster.create_copy_node(options).machine;
+    touch_copied_objects(&cluster).await;
+    copy.start();
+    require_all_databases(&cluster, &copy).await?;
+    copy.shut_down().await;
+    cluster.store.log_buckets.lock().copy_options.allows_adoption = false;
+    copy.start();
+    require_all_databases(&cluster, &copy).await?;
+    copy.shut_down().await;
+    cluster.store.replace_object(&format_bucket_key(Some(COPY_BUCKET), ORIGIN_TIME_KEY), None);
+    copy.start();
+    sleep(RUN_TIME).await;
+    require(copy.is_ready(), || "the moved cluster does not start".to_owned())
 }
 
 /// The original has run again since the copy, which therefore lacks commits of the log buckets.

@@ -271,6 +271,8 @@ pub enum Scenario {
     DamagedGeneration,
     /// A cluster moves to another main bucket with its log buckets.
     AdoptionByCopy,
+    /// It then loses `origin-time`.
+    LossOfOriginTime,
     /// An older copy is written over the main bucket.
     OverwrittenMainBucket,
     /// A log bucket that answers with errors must not be abandoned.
@@ -970,6 +972,7 @@ impl Scenario {
             }
             Self::CopyWithSameArchive => copied_main_bucket::run_copy_with_same_archive().await,
             Self::RehearsedUpgrade => copied_main_bucket::run_rehearsed_upgrade().await,
+            Self::LossOfOriginTime => copied_main_bucket::run_loss_of_origin_time().await,
             Self::AdoptionByCopy => copied_main_bucket::run_adoption_by_copy().await,
             Self::OverwrittenMainBucket => copied_main_bucket::run_overwritten_main_bucket().await,
             Self::AbandonmentOfRefusingBucket => {

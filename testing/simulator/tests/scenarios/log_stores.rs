@@ -181,6 +181,13 @@ fn copy_with_equal_times_does_not_take_the_archive_of_an_earlier_release() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a moved cluster needs origin-time")]
+fn moved_cluster_starts_without_origin_time() {
+    let failure_count = count_failures(Scenario::LossOfOriginTime, 2, "the moved cluster");
+    assert_eq!(failure_count, 0, "known issue: a moved cluster needs origin-time");
+}
+
+#[test]
 fn copy_adopts_the_archive_of_a_stopped_original() {
     assert_seeds_pass(Scenario::ArchiveAdoption, 6);
 }
