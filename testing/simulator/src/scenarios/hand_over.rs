@@ -205,7 +205,9 @@ pub async fn run_concurrent_drains() -> Result<(), Failure> {
         let recorded_fetches = fetches.clone();
         let held_fetches = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
             let is_fetch = request.machine == 0 && request.is_request_for(Method::Get, "layers/");
-            if let Some((prefix, pack)) = request.key.rsplit_once('/').filter(|_| is_fetch) {
+            // No pack has epoch 0. The failure rule probes it while fetches are late.
+            let is_pack = is_fetch && !request.key.starts_with("layers/0/0/");
+            if let Some((prefix, pack)) = request.key.rsplit_once('/').filter(|_| is_pack) {
                 let fetch = (pack.to_owned(), request.offset);
                 recorded_fetches.lock().entry(prefix.to_owned()).or_default().insert(fetch);
             }
