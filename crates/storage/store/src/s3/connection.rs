@@ -79,7 +79,8 @@ impl Connector {
         };
         let uses_tls = endpoint.scheme() == "https";
         let streams = (tcp, create_tls_config(uses_tls, ca_bundle)?).into();
-        Ok(Self { origin, streams, handshake_limit: uses_tls.then(HandshakeLimit::default), check })
+        let handshake_limit = uses_tls.then(|| HandshakeLimit::new(&origin.to_string()));
+        Ok(Self { origin, streams, handshake_limit, check })
     }
 
     /// After `cancellation`, it fails instead of waiting for other handshakes.
