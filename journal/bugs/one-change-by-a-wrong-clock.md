@@ -10,9 +10,9 @@ Test: `recovery_has_the_other_databases_after_a_commit_by_a_fast_clock`.
 It now gets the store's time if the node's is also before the horizon plus the retention. The store's time alone would not do: if that is ahead, each deletion would seem to follow later changes.
 An error below the grace period and the horizon's step still shortens the time for an undelete, and so does a clock that was always behind on all nodes. Test: `deletion_by_a_slow_clock_stays_in_the_history`.
 
-## A commit by a fast clock ended the later restores of its database
+## Open: a commit by a fast clock ends the later restores of its database
 
-That lasted as long as the clock's error. By the same maximum, each replay started at the step of that commit, and was refused as ambiguous. Once the log of that step had expired, the error was `STORAGE_ERROR`.
+That lasts as long as the clock's error. By the same maximum, each replay starts at the step of that commit, and is refused as ambiguous. Once the log of that step has expired, the error is `STORAGE_ERROR`.
 
 | Option | Verdict |
 |---|---|
@@ -20,16 +20,13 @@ That lasted as long as the clock's error. By the same maximum, each replay start
 | Ignore a jump that the monotonic clock and the store do not confirm | It misses a node that starts with a wrong clock, and misdates the commits after a suspension |
 | Find the step by the times of its records, once the wrong commit has expired | The end times of all later steps are the wrong one too, so it must trust other databases' clocks, and cannot tell an expired log from a damaged one |
 | Keep a second, raw time in each step and database | It changes the steps and the catalog, and does not say which time is wrong |
-| **Log a correction once the node's clock and the store's both precede the last commit** | Chosen. Two clocks outvote one, and a record makes every replay agree |
+| Log a correction once the node's clock and the store's both precede the last commit | Built in `96832df1`, and removed |
 
-A `TimeCorrection` lowers `last_commit_at_ms`, and a wrong creation time. It precedes the database's next commit, restore or deletion, or the shard's next snapshot. A restore searches the steps with reversed times from the last one back, so it needs no expired log.
-A recovery starts its replay again when it meets one.
+That record lowered `last_commit_at_ms`, and restores and recoveries then ignored the earlier times. Two independent model testers made it lower *right* times, after which earlier states silently had later commits:
 
-- The store's time must be over 5 s earlier, since it is that of the last read. Smaller errors stay ambiguous for as long.
-- It is the latest that the node has seen. If the store's clock has run backwards too, as on one machine, both periods have the same times, and those stay ambiguous.
-- Only an incarnation whose own clock has shown the commit's time corrects it. At first any did, and a tester rebooted a host of node and store with a clock an hour behind: right times were lowered, and earlier states silently had later commits (`restart-with-slow-clocks`).
-  **So it is still open** if the owner restarts or gives the shard away before the correction. That needs the store's latest time as durable state, from its heartbeats' modification times, which was not built.
-- The correction has the later of the two times. With the node's alone, a clock that is a little behind would have put correct commits too early.
-- The states between the wrong commit and its correction lack that commit, as its time says.
+- A host of node and store rebooted with a clock an hour behind (`restart-with-slow-clocks`). `d9b4f17e` then corrected only times that the incarnation's own clock had shown.
+- The store's time is that of its last response. After 23 s without the main bucket, one step back of the node's clock sufficed. So did a store that is always a minute behind (`slow-commit-beside-slow-store`).
 
-Tests: `database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired`, which was an expected failure, `restores-after-fast-node` and `changes-after-fast-commit`. It costs a commit one comparison.
+A refusal is the smaller harm, so no clock overrules a recorded time. A next attempt needs evidence that the node's clock has jumped *forward*, from its monotonic clock.
+
+The expected failures are `database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired` and the two tests after it.

@@ -126,8 +126,6 @@ define_mutation_tests! {
         EndReplayAtStepTime in RestoresDuringLargeSnapshots violates P1Durability,
     ignoring_reversed_times_is_caught:
         IgnoreTimeReversals in RestoresAfterWrongClock violates P1Durability,
-    keeping_the_time_of_a_fast_clock_is_caught:
-        KeepFutureCommitTimes in RestoresAfterFastNode violates P1Durability,
     retiring_unarchived_records_is_caught:
         RetireUnarchivedRecords in MainBucketLossAfterLargeTakeover violates P1Durability,
     ignoring_modification_times_is_caught:
@@ -136,8 +134,6 @@ define_mutation_tests! {
         IgnoreCopyMarks in RecoveryWithoutFork violates P1Durability,
     archiving_a_base_before_its_chunks_is_caught:
         ArchiveBaseBeforeChunks in BaseWithUnarchivedCopyMark violates P1Durability,
-    correcting_the_times_of_earlier_incarnations_is_caught:
-        CorrectEarlierIncarnations in RestartWithSlowClocks violates P1Durability,
     returning_unarchived_usage_is_caught:
         ReturnUnarchivedUsage in UsageBeforeBase violates P1Durability,
     adopting_any_backup_options_is_caught:

@@ -102,16 +102,12 @@ pub enum Mutation {
     EndReplayAtStepTime,
     /// An earlier state is returned although the times of its database's commits run backwards across its time.
     IgnoreTimeReversals,
-    /// The time of a commit by a fast clock is never corrected.
-    KeepFutureCommitTimes,
     /// A recovery keeps the later changes of a missing fork's source.
     IgnoreCopyMarks,
     /// A base may reach the archive before the chunks with its records.
     ArchiveBaseBeforeChunks,
     /// A caller gets usage totals that are in no record and no archived base.
     ReturnUnarchivedUsage,
-    /// An incarnation corrects commit times that its own clock has never shown.
-    CorrectEarlierIncarnations,
     /// A bucket whose objects a tool has rewritten counts as the original.
     IgnoreModificationTimes,
     /// A log keeps no unarchived record for a successor.

@@ -22,7 +22,6 @@ const VERSION_2_FLAG: u32 = 1 << 31;
 const USAGE_VARIANT: u32 = 7;
 const CONTINUED_TOTALS_TAG: u32 = 2;
 const COPY_MARK_TAG: u32 = 3;
-const TIME_CORRECTION_TAG: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -81,12 +80,9 @@ pub enum Change {
     Sync {
         generation: u32,
     },
-    /// It is stored as `Unchanged` with an optional field, like the next.
+    /// It is stored as `Unchanged` with an optional field.
     #[serde(skip)]
     Copied(CopyMark),
-    /// No earlier change of the database was after the record's time, although a fast clock has given one a later time.
-    #[serde(skip)]
-    TimeCorrection,
 }
 
 /// Follows a durable fork of its database, or a restore of another database from it.
@@ -143,12 +139,11 @@ pub enum ReceiptKey {
 /// A record has no envelope of its own: the batch, section or blob part that contains it has one.
 impl Record {
     pub fn encode(&self) -> Bytes {
-        let encode_unchanged = |tag: u32, field: Vec<u8>| {
-            encode_compressed(&(Self { change: Change::Unchanged, ..self.clone() }, tag, field))
-        };
         match &self.change {
-            Change::Copied(mark) => encode_unchanged(COPY_MARK_TAG, serialize_after(&[], mark)),
-            Change::TimeCorrection => encode_unchanged(TIME_CORRECTION_TAG, Vec::new()),
+            Change::Copied(mark) => {
+                let record = Self { change: Change::Unchanged, ..self.clone() };
+                encode_compressed(&(record, COPY_MARK_TAG, serialize_after(&[], mark)))
+            }
             Change::Undelete { totals, .. } => {
                 encode_compressed(&(self, CONTINUED_TOTALS_TAG, serialize_after(&[], totals)))
             }
@@ -169,17 +164,16 @@ impl Record {
         match decompress_value(bytes)? {
             (false, serialized) => decode_extensible::<v1::Record>(&serialized).map(Self::from),
             (true, serialized) => {
-                let tags = [CONTINUED_TOTALS_TAG, COPY_MARK_TAG, TIME_CORRECTION_TAG];
+                let tags = [CONTINUED_TOTALS_TAG, COPY_MARK_TAG];
                 let (mut record, fields): (Self, _) =
                     decode_payload_with_fields(&serialized, tags)?;
                 match (&mut record.change, fields) {
                     (Change::Undelete { totals, .. }, [field, ..]) => {
                         *totals = decode_optional_field(field)?;
                     }
-                    (change @ Change::Unchanged, [_, Some(field), _]) => {
+                    (change @ Change::Unchanged, [_, Some(field)]) => {
                         *change = Change::Copied(decode_extensible(field)?);
                     }
-                    (change @ Change::Unchanged, [.., Some(_)]) => *change = Change::TimeCorrection,
                     _ => {}
                 }
                 Ok(record)

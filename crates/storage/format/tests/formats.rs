@@ -747,18 +747,13 @@ fn undelete_record_of_version_5_has_its_totals() {
 }
 
 #[test]
-fn records_of_version_5_have_copy_marks_and_time_corrections() {
+fn records_of_version_5_have_copy_marks() {
     let target = "fork".parse().unwrap();
     let mark = CopyMark { target, target_sequence: Sequence(1 << 40), transaction_id: 7 };
-    for (name, change) in [
-        ("record-copied", Change::Copied(mark)),
-        ("record-time-correction", Change::TimeCorrection),
-    ] {
-        let record = Record { change, ..create_records().remove(0) };
-        assert_eq!(read_golden_file(name, 5, &record.encode()), record.encode());
-        assert_eq!(Record::decode_required_name(&record.encode()), Ok(Some(record.name.clone())));
-        assert_eq!(Record::decode(&record.encode()), Ok(record));
-    }
+    let record = Record { change: Change::Copied(mark), ..create_records().remove(0) };
+    assert_eq!(read_golden_file("record-copied", 5, &record.encode()), record.encode());
+    assert_eq!(Record::decode_required_name(&record.encode()), Ok(Some(record.name.clone())));
+    assert_eq!(Record::decode(&record.encode()), Ok(record));
 }
 
 #[test]

@@ -78,13 +78,9 @@ impl Shard {
         if let Some(receipt) = &record.receipt {
             self.check_receipt_limit(&state, name, receipt)?;
         }
-        let mut database = state.get_database(name, database_id)?;
+        let database = state.get_database(name, database_id)?;
         if !is_authorized(&database.metadata) {
             return Err(ShardError::Unauthorized);
-        }
-        if unix_time_ms < database.metadata.last_commit_at_ms {
-            self.correct_commit_time(&mut state, name, unix_time_ms);
-            database = state.get_database(name, database_id)?;
         }
         let latest = database.get_latest_version();
         if !Arc::ptr_eq(latest, &base) {

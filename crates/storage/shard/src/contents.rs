@@ -127,13 +127,10 @@ impl ShardContents {
             self.receipts.insert(receipt);
         }
         let sequence = self.sequence;
-        if change.is_timed() || change == Change::TimeCorrection {
+        if change.is_timed() {
             self.first_change_ms = self.first_change_ms.min(unix_time_ms);
         }
-        if let Change::Commit { .. }
-        | Change::Replace { .. }
-        | Change::Delete
-        | Change::TimeCorrection = change
+        if let Change::Commit { .. } | Change::Replace { .. } | Change::Delete = change
             && let Some(Database { metadata, .. }) = self.databases.get(&name)
         {
             self.time_reversals.add_record(sequence, unix_time_ms, metadata.last_commit_at_ms);
@@ -192,10 +189,6 @@ impl ShardContents {
                 database.metadata.settings = settings;
             }
             (Change::Unchanged | Change::Copied(_), Some(_)) => {}
-            (Change::TimeCorrection, Some(Database { metadata, .. })) => {
-                metadata.last_commit_at_ms = unix_time_ms;
-                metadata.created_at_ms = metadata.created_at_ms.min(unix_time_ms);
-            }
             (Change::Sync { generation }, Some(database)) => {
                 database.metadata.sync_generation = generation;
                 database.record_inherited_state();

@@ -51,10 +51,6 @@ pub struct ShardContext {
     pub(crate) receipt_limits: ReceiptLimits,
     pub config: ShardConfig,
     pub(crate) backup_policy: Mutex<Arc<BackupPolicy>>,
-    /// The latest Unix time that the store's clock has shown at a read of the policy.
-    pub(crate) max_store_time_ms: AtomicU64,
-    /// No result of `get_unix_time_ms` has been later.
-    pub(crate) max_own_time_ms: AtomicU64,
     /// The main bucket's `OriginTime::copy_time`. It is set before the first claim.
     pub copy_time: AtomicU64,
     pub(crate) budget: Arc<WriteBudget>,
@@ -99,8 +95,6 @@ impl ShardContext {
             receipt_limits: ReceiptLimits::new(config.max_receipt_bytes),
             config,
             backup_policy: Arc::new(backup_policy).into(),
-            max_store_time_ms: AtomicU64::new(0),
-            max_own_time_ms: AtomicU64::new(0),
             copy_time: AtomicU64::new(0),
             budget,
             large_commit_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PACKS)),
@@ -114,9 +108,7 @@ impl ShardContext {
     /// It rounds up, so that the state at a time lacks every commit that began after it.
     pub fn get_unix_time_ms(&self) -> u64 {
         let time = self.runtime.get_unix_time();
-        let time_ms = time.as_secs() * 1000 + u64::from(time.subsec_nanos().div_ceil(1_000_000));
-        self.record_own_time(time_ms);
-        time_ms
+        time.as_secs() * 1000 + u64::from(time.subsec_nanos().div_ceil(1_000_000))
     }
 
     pub fn is_write_budget_short(&self) -> bool {

@@ -110,11 +110,6 @@ impl Shard {
             layers: layers.iter().map(|layer| layer.reference).collect(),
             pack_sizes: pack_sizes.into_iter().collect(),
         };
-        self.correct_commit_time(
-            &mut *self.lock_if_serving()?,
-            name,
-            self.context.get_unix_time_ms(),
-        );
         // The state before it has a time of its own, so that a restore can be undone.
         let metadata = self.find_database(name)?.0.metadata;
         let unix_time_ms = self.context.get_unix_time_ms().max(metadata.last_commit_at_ms + 1);

@@ -317,7 +317,6 @@ impl Shard {
             return Err(ShardError::Protected);
         }
         self.drop_unlogged_commits(database);
-        self.correct_commit_time(&mut state, name, self.context.get_unix_time_ms());
         self.log_database_usage(&mut state, id);
         let (unix_time_ms, record) =
             (self.context.get_deletion_time_ms(), self.create_record(name, id, Change::Delete));

@@ -116,7 +116,6 @@ impl Shard {
     async fn maintain_snapshot(self: &Arc<Self>, stored: &mut StoredSnapshot, is_forced: bool) {
         let remove_receipts = |shard: &Self| {
             let mut state = shard.lock_if_serving()?;
-            shard.correct_all_commit_times(&mut state);
             state.contents.remove_unused_leases();
             Ok::<_, ShardError>(state.contents.receipts.remove_finished(&shard.context))
         };

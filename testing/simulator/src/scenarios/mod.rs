@@ -87,6 +87,8 @@ pub enum Scenario {
     UsageBeforeBase,
     /// A node restarts while its clock and the store's are behind.
     RestartWithSlowClocks,
+    /// A node's clock is behind for one commit, and the store's all the time.
+    SlowCommitBesideSlowStore,
     /// A node restarts directly after a commit by its fast clock.
     RestartAfterFastCommit,
     /// A fork and the deletion of its source are archived between two attempts at a recovery.
@@ -793,6 +795,9 @@ impl Scenario {
             }
             Self::ContinuedRecovery => history::forks::run_continued_recovery().await,
             Self::RecoveryWithoutFork => history::forks::run_recovery_without_fork().await,
+            Self::SlowCommitBesideSlowStore => {
+                history::wrong_clocks::run_slow_commit_beside_slow_store().await
+            }
             Self::RestartWithSlowClocks => {
                 history::wrong_clocks::run_restart_with_slow_clocks().await
             }

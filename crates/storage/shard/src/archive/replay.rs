@@ -88,10 +88,9 @@ impl Replay {
     ) -> Option<Self> {
         chunks.retain(|chunk| end.last_sequence.is_none_or(|last| chunk.previous < last));
         chunks.sort_by_key(|chunk| chunk.previous);
-        let mut corrections = BTreeMap::new();
         loop {
             let mut replay = Self::load_base(source, base.clone(), losses, end.time_ms)?;
-            let application = replay.apply_chunks(source, &chunks, losses, &mut corrections, end);
+            let application = replay.apply_chunks(source, &chunks, losses, end);
             if application.await.is_continue() {
                 return Some(replay);
             }
@@ -137,18 +136,15 @@ impl Replay {
         })
     }
 
-    /// Breaks if it has changed `losses` or `corrections`, which may affect the records that it has passed.
-    /// `corrections` has the last known `Change::TimeCorrection` of each name up to the time.
+    /// Breaks if it has changed `losses`, which may affect the records that it has passed.
     async fn apply_chunks(
         &mut self,
         source: &ShardSource<'_>,
         keys: &[ChunkKey],
         losses: &mut Vec<RecordedLoss>,
-        corrections: &mut BTreeMap<DatabaseName, Sequence>,
         end: &ReplayEnd,
     ) -> ControlFlow<()> {
         let mut reads = read_chunks(&source.recovery.archive, source.shard, keys.to_vec());
-        let mut has_new_correction = false;
         for key in keys {
             let (mut records, mut new_losses) =
                 match reads.next().await.expect("each key has a read") {
@@ -172,15 +168,7 @@ impl Replay {
             self.load_databases(records.iter().map(|(_, record)| record.name.clone()).collect())
                 .await;
             for (sequence, record) in records {
-                let is_late = end.time_ms.is_some_and(|time_ms| record.unix_time_ms > time_ms)
-                    && corrections.get(&record.name).is_none_or(|last| *last < sequence);
-                if record.change == Change::TimeCorrection
-                    && !is_late
-                    && self.frozen_names.get(&record.name) == Some(&FreezeCause::LaterCommit)
-                {
-                    corrections.insert(record.name.clone(), sequence);
-                    has_new_correction = true;
-                }
+                let is_late = end.time_ms.is_some_and(|time_ms| record.unix_time_ms > time_ms);
                 // A record that follows a repair needs the repaired state, whatever the clock of that repair said.
                 let is_needed = |loss: &&mut RecordedLoss| {
                     !is_late
@@ -197,7 +185,7 @@ impl Replay {
             self.last_sequence = self.last_sequence.max(key.last);
         }
         self.skip_to(keys.iter().map(|key| key.last).max().unwrap_or_default());
-        if has_new_correction { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        ControlFlow::Continue(())
     }
 
     /// Continues after `sequence`. As after a repair, the databases without a missing record are not affected.
@@ -269,10 +257,7 @@ impl Replay {
         let missing_pack = list_named_packs(&record).find(|(id, _)| !source.packs.contains_key(id));
         let obstacle = match record.change {
             Change::Unchanged | Change::Copied(_) => return,
-            Change::Configure { .. }
-            | Change::Usage { .. }
-            | Change::Sync { .. }
-            | Change::TimeCorrection => {
+            Change::Configure { .. } | Change::Usage { .. } | Change::Sync { .. } => {
                 if is_late || conflict.is_some() {
                     return;
                 }

@@ -71,7 +71,6 @@ impl ShardContext {
     pub fn set_backup_policy(&self, policy: BackupPolicy) {
         self.log.set_has_history(policy.has_history());
         *self.backup_policy.lock() = policy.into();
-        self.record_store_time();
     }
 
     /// Sets the start time in the `manifest` of a claim if the shard's snapshots have no history, as after an upgrade

@@ -176,64 +176,11 @@ impl Rebuild<'_> {
         Ok(found)
     }
 
-    async fn find_later_event(
-        &self,
-        time_ms: u64,
-        correction: Sequence,
-    ) -> Result<Option<Sequence>, HistoryError> {
-        let event = self.find_event(time_ms, |event| event.sequence > correction).await?;
-        Ok(event.map(|event| event.sequence))
-    }
-
-    /// Returns whether the base of `replay` has a change after `time_ms`. `event` is a result of `find_later_event`.
+    /// Returns whether the base of `replay` has a change after `time_ms`. `event` is its first later deletion or undelete.
     fn is_later_base(&self, replay: &Replay, time_ms: u64, event: Option<Sequence>) -> bool {
         event.is_some_and(|sequence| sequence <= replay.step.checkpoint)
             || (self.get_database(replay))
                 .is_some_and(|database| database.metadata.last_commit_at_ms > time_ms)
-    }
-
-    /// Searches the steps in which times run backwards across `time_ms`, from the last one back, since the log of a
-    /// commit by a fast clock may have expired. Returns the first that has a `Change::TimeCorrection` up to that time,
-    /// with its last such record, or whose base has no later change.
-    async fn find_corrected_step(
-        &self,
-        time_ms: u64,
-        reversals: &TimeReversals,
-        event: Option<Sequence>,
-    ) -> Result<Option<(Replay, Option<Sequence>)>, HistoryError> {
-        let find_number = async |sequence: Sequence| {
-            let is_match = |step: &HistoryRef<StepLocation>| {
-                time_ms < step.end_time_ms && sequence <= step.target.last_sequence
-            };
-            self.chain.find_step(is_match).await.map(|(number, _)| number)
-        };
-        for sequences in reversals.list_crossing_records(time_ms).into_iter().rev() {
-            let (first, last) =
-                (find_number(*sequences.start()).await?, find_number(*sequences.end()).await?);
-            for number in (first..=self.chain.last_number.min(last + 1)).rev() {
-                // `check_reversals` refuses the time if this skips a correction.
-                let Ok(replay) = self.load_base(|step| number <= step.number).await else {
-                    continue;
-                };
-                let mut correction = None;
-                let record_correction = |sequence, record: Record| {
-                    if record.change == Change::TimeCorrection
-                        && self.is_own_record(&record)
-                        && record.unix_time_ms <= time_ms
-                    {
-                        correction = Some(sequence);
-                    }
-                    Ok(ControlFlow::<()>::Continue(()))
-                };
-                if replay.step.checkpoint < *sequences.end() {
-                    self.chain.visit_records(&replay.step, record_correction).await??;
-                }
-                if correction.is_some() || !self.is_later_base(&replay, time_ms, event) {
-                    return Ok(Some((replay, correction)));
-                }
-            }
-        }
-        Ok(None)
     }
 
     /// Replays the last step whose base has no change of the database after `time_ms`.
@@ -242,15 +189,9 @@ impl Rebuild<'_> {
         time_ms: u64,
         reversals: &TimeReversals,
     ) -> Result<Option<Arc<Version>>, HistoryError> {
-        let mut event = self.find_later_event(time_ms, Sequence::ZERO).await?;
-        let (mut replay, correction) =
-            match self.find_corrected_step(time_ms, reversals, event).await? {
-                Some(start) => start,
-                None => (self.load_base(|step| time_ms < step.end_time_ms).await?, None),
-            };
-        if let Some(sequence) = correction {
-            event = self.find_later_event(time_ms, sequence).await?;
-        } else if self.is_later_base(&replay, time_ms, event) {
+        let event = self.find_event(time_ms, |_| true).await?.map(|event| event.sequence);
+        let mut replay = self.load_base(|step| time_ms < step.end_time_ms).await?;
+        if self.is_later_base(&replay, time_ms, event) {
             // Clocks that differ can put the start of a history before its first base.
             return Err(HistoryError::Incomplete("it begins with a later commit".to_owned()));
         }
@@ -267,9 +208,7 @@ impl Rebuild<'_> {
                 result => (end_number, end_error) = (number, result.err()),
             }
         }
-        let is_end = |sequence, record: &Record| {
-            Some(sequence) > correction && record.change.is_timed() && record.unix_time_ms > time_ms
-        };
+        let is_end = |_, record: &Record| record.change.is_timed() && record.unix_time_ms > time_ms;
         match self.replay_until(&mut replay, is_end).await? {
             Ok(Some((sequence, record))) => {
                 self.check_reversals(time_ms, sequence, &record, reversals).await?
@@ -309,7 +248,7 @@ impl Rebuild<'_> {
         let find_earlier_time = |sequence, record: Record| {
             let is_reversed = sequence > end_sequence
                 && self.is_own_record(&record)
-                && (record.change.is_timed() || record.change == Change::TimeCorrection)
+                && record.change.is_timed()
                 && record.unix_time_ms <= time_ms;
             Ok(match is_reversed {
                 true => ControlFlow::Break(record.unix_time_ms),

@@ -101,7 +101,7 @@ pub async fn run_restores_during_large_snapshots() -> Result<(), Failure> {
 }
 
 /// An owner's clock is ten minutes ahead for some snapshots, during which one of two databases commits. After its
-/// correction, both have their exact states. If the store's clock was ahead too, those of the first may be refused.
+/// correction, the other one has its exact states, and the first has none that lacks a commit.
 pub async fn run_restores_after_wrong_clock(is_store_ahead: bool) -> Result<(), Failure> {
     run_script(create_config(), async |cluster| {
         let timelines = create_timelines(cluster, 2).await?;
@@ -129,7 +129,7 @@ pub async fn run_restores_after_wrong_clock(is_store_ahead: bool) -> Result<(), 
             let sample = other[0].take_sample(other_time).await;
             other[0].check_sample(&sample).map_err(Failure::from_loss)?;
             match affected[0].take_sample(affected_time).await.result {
-                Err(error) if error.code == ErrorCode::TimestampOutOfRange && is_store_ahead => {
+                Err(error) if error.code == ErrorCode::TimestampOutOfRange => {
                     count_event("history.ambiguous")
                 }
                 result => {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use flotilla_node::{HistoryOperation, Operation, Timestamp};
+use flotilla_node::{ErrorCode, HistoryOperation, Operation, Timestamp};
 
-use super::archive::wait_until_archived;
+use super::archive::{recover_cluster, wait_until_archived};
 use super::archive_rules::{SECOND, configure_cluster, require_exact_recovery, start_cluster};
 use super::{MINUTE, create_timelines, get_timestamp, update_rows};
 use crate::cluster::Cluster;
@@ -29,7 +29,8 @@ async fn run_with_clock_error<T>(
     result
 }
 
-/// Over 32 bases after one commit by a fast clock, a recovery to a time has that database and another one of the shard.
+/// Over 32 bases after one commit by a fast clock, a recovery to a time has another database of the shard, and has or
+/// names that commit's.
 pub async fn run_recovery_after_fast_commit() -> Result<(), Failure> {
     let mut config = configure_cluster(1, 1);
     config.node.snapshot_period = 2 * SECOND;
@@ -40,8 +41,15 @@ pub async fn run_recovery_after_fast_commit() -> Result<(), Failure> {
     update_rows(&timelines, 3 * MINUTE, SECOND).await?;
     let time = get_timestamp();
     wait_until_archived(cluster).await?;
-    for (index, timeline) in timelines.iter().enumerate() {
-        require_exact_recovery(cluster, ARCHIVE_BUCKET + 1 + index, timeline, time).await?;
+    let describe = |error| format!("the recovery lacks the other database: {error}");
+    let result = recover_cluster(cluster, Some(ARCHIVE_BUCKET + 1), Some(time)).await;
+    let (report, databases) = result.map_err(|error| describe(error.to_string()))?;
+    let mut names =
+        report.shard_problems.values().flat_map(|problems| &problems.incomplete_databases);
+    let is_named = names.any(|name| name.as_str() == timelines[0].client.name);
+    for timeline in &timelines[usize::from(is_named)..] {
+        let file = databases.get(&timeline.client.name).map(|(_, file)| file);
+        timeline.check_recovered_file(file, time, time).map_err(describe)?;
     }
     Ok(())
 }
@@ -127,6 +135,29 @@ pub async fn run_restart_with_slow_clocks() -> Result<(), Failure> {
     let sample = timelines[0].take_sample(time).await.result.map_err(|error| error.to_string())?;
     let error = || Failure::from_loss("an earlier state has a later commit".to_owned());
     (sample == file).then_some(()).ok_or_else(error)
+}
+
+/// The store's clock is behind all the time, and the node's for one commit. The state before the previous commit is exact
+/// or refused.
+pub async fn run_slow_commit_beside_slow_store() -> Result<(), Failure> {
+    let cluster = &start_cluster(configure_cluster(1, 1)).await?;
+    let timeline = &create_timelines(cluster, 1).await?[0];
+    let process = cluster.machines[0].get_process().expect("the only node runs");
+    process.platform.set_wall_clock_error(CLOCK_ERROR_MS);
+    sleep(MINUTE).await;
+    let file = timeline.client.export_file(None).await.map_err(|error| error.to_string())?;
+    let time = Timestamp(get_timestamp().0 + CLOCK_ERROR_MS as u64);
+    sleep(SECOND).await;
+    for error_ms in [CLOCK_ERROR_MS, CLOCK_ERROR_MS - 20_000, CLOCK_ERROR_MS] {
+        process.platform.set_wall_clock_error(error_ms);
+        timeline.write_rows(WRITE_SCRIPT).await?;
+    }
+    match timeline.take_sample(time).await.result {
+        Ok(sample) if sample == file => Ok(()),
+        Ok(_) => Err(Failure::from_loss("an earlier state has a later commit".to_owned())),
+        Err(error) if error.code == ErrorCode::TimestampOutOfRange => Ok(()),
+        Err(error) => Err(error.to_string().into()),
+    }
 }
 
 /// The history has a database directly after its deletion by a clock that is behind by more than the retention.
