@@ -10,6 +10,7 @@
 | libSQL replicas of an older snapshot | [libsql-frame-numbers.md](libsql-frame-numbers.md) |
 | A commit by a fast clock | [one-change-by-a-wrong-clock.md](bugs/one-change-by-a-wrong-clock.md) |
 | A lost `origin-time` | [lost-origin-time.md](bugs/lost-origin-time.md) |
+| A small TLS store; hangs of 2-4 MiB | [handshakes-overloaded-a-small-store.md](bugs/handshakes-overloaded-a-small-store.md), [hang-of-large-requests.md](bugs/hang-of-large-requests.md) |
 | Tokens and clocks | [tokens-and-clocks.md](bugs/tokens-and-clocks.md) |
 | Cursors and exports across moves; streams | [cursors-across-moves.md](cursors-across-moves.md), [streams-left-open.md](streams-left-open.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
@@ -37,6 +38,8 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
+- An original of 0.5.0 needs `--adopt-archive` if its node's clock was 4 s behind at its creation, and the archive's has gained 5 s since. A tester repeated this, and it has no test.
+- An import of 5 MB on a node that is drained for hanging uploads takes 60 s.
 - The message that the previous log stores are no longer needed did not come in 1 of 42 runs. By reading, it is lost if the reporting node starts just after the last old log is collected.
 - A node whose downloads hang only above 2 MiB may be fenced after each join. A burst may fence a node whose link is much slower than its peers'.
 - On links of 0.6 MB/s, a debug build committed 7% less than an earlier release build, and 22% in one pair of four.

@@ -18,4 +18,4 @@ Found by the [fault matrix](../fault-matrix.md), in cells with one impaired node
 
 **Open.** If all requests of a node take 0.5-2 s, and one of two other nodes dies, writes can take 5-9 s. Its log is slow too, which looks like a queue, and of two remaining nodes none is drained for being slow, and a drained one returns.
 A node that loses 30-70% of all requests can also seal or claim for 5-8 s before its verdict, in about one of 200 seeds of those cells.
-Leaving it out of the division of orphans was not built: all nodes must agree on that, and their views of a latency differ. `slow_successor_delays_no_write_for_over_5_s` is expected to fail, and the matrix accepts late writes in nine named cells.
+Leaving it out of the division of orphans was not built: all nodes must agree on that, and their views of a latency differ. `slow_successor_delays_no_write_for_over_5_s` is expected to fail, and the matrix accepts writes of 5-9 s in nine named cells, if they succeed. An independent model tester found that it had no upper bound, and skipped the check of success. Only one of those cells has an expected failure.

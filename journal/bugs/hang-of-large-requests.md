@@ -7,3 +7,5 @@
   The node starts a further large probe for each four successes of its peers.
 - **Tests.** `node_whose_largest_uploads_hang_is_drained`, which was an expected failure, `hang_of_large_blobs_delays_no_write_for_over_5_s` and `one_hanging_probe_drains_no_node`. With one probe at a time, the last fails in 4 of 4 seeds.
 - **Cost.** Up to five large probes at once on a node that is over 16 times slower than its peers. A join still probes only 2 MiB, so a node whose downloads hang only above that is fenced after each join.
+- **Still open,** as an independent model tester showed: sizes are classed by powers of two, so a probe of 2 MiB excuses a transfer below 4 MiB. An import of 3 MB hung for over 75 s, and its node kept its shards.
+  No fix was tried. `node_whose_uploads_of_3_mb_hang_is_drained` is the expected failure.

@@ -27,6 +27,6 @@ That record lowered `last_commit_at_ms`, and restores and recoveries then ignore
 - A host of node and store rebooted with a clock an hour behind (`restart-with-slow-clocks`). `d9b4f17e` then corrected only times that the incarnation's own clock had shown.
 - The store's time is that of its last response. After 23 s without the main bucket, one step back of the node's clock sufficed. So did a store that is always a minute behind (`slow-commit-beside-slow-store`).
 
-A refusal is the smaller harm, so no clock overrules a recorded time. A next attempt needs evidence that the node's clock has jumped *forward*, from its monotonic clock.
+Until another commit follows, a state lacks the wrong commit, as its time says, and seemingly also a restore after it, which gets a later time. That and a refusal are the smaller harm, so no clock overrules a recorded time. A next attempt needs evidence that the node's clock has jumped *forward*, from its monotonic clock.
 
 The expected failures are `database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired` and the two tests after it.

@@ -240,7 +240,7 @@ pub async fn run_hanging_large_requests() -> Result<(), Failure> {
 }
 
 /// One node's uploads of packs hang above the size of the largest probe. It must lose its shards.
-pub async fn run_hang_above_probe_size() -> Result<(), Failure> {
+pub async fn run_hang_above_probe_size(blob_bytes: u64) -> Result<(), Failure> {
     let mut config = ClusterConfig::new(3, 6, 1);
     config.node.snapshot_period = Duration::from_secs(2);
     run_script(config, async |cluster| {
@@ -251,7 +251,8 @@ pub async fn run_hang_above_probe_size() -> Result<(), Failure> {
                 && request.is_request_for(Method::Put, "layers/")
                 && request.body.len() as u64 > MAX_PROBE_BYTES
         });
-        execute_sql(cluster, &name, "CREATE TABLE large AS SELECT randomblob(6000000)").await?;
+        let sql = format!("CREATE TABLE large AS SELECT randomblob({blob_bytes})");
+        execute_sql(cluster, &name, &sql).await?;
         wait_for_match(&hang).await?;
         wait_for_condition("the drain", || owner.machine.get_shard_count() == 0).await
     })

@@ -23,6 +23,8 @@ const MACHINE_COUNT: usize = 3;
 /// A third has commits before the fault, a third has blobs too, and a third is in no cache when the fault begins.
 const DATABASE_COUNT: usize = 12;
 const MAX_LATENCY: Duration = Duration::from_secs(5);
+/// A longer write fails with another message, which the tests do not accept as a slow successor.
+const MAX_SLOW_SUCCESSOR_LATENCY: Duration = Duration::from_secs(9);
 const WARM_UP_DURATION: Duration = Duration::from_secs(2);
 const FAULT_DURATION: Duration = Duration::from_secs(12);
 /// A false verdict is most likely when the nodes recover at different times.
@@ -293,10 +295,13 @@ async fn check_cell(cluster: &Rc<Cluster>, cell: MatrixCell) -> Result<(), Failu
     let slowest = writes.iter().max_by_key(get_latency).expect("the load has writes");
     let WriteResult { database, start_time, .. } = slowest;
     let description = format!("beside {description}, a write");
-    require_duration(
-        &format!("{description} to database {database} at {start_time:.1?}"),
+    let (latency, slowest_description) = (
         get_latency(&slowest),
-        MAX_LATENCY,
-    )?;
-    require_success(&description, writes.into_iter().map(|write| write.outcome))
+        format!("{description} to database {database} at {start_time:.1?}"),
+    );
+    require_success(&description, writes.into_iter().map(|write| write.outcome))?;
+    require(latency <= MAX_SLOW_SUCCESSOR_LATENCY, || {
+        format!("{slowest_description} stalled for {latency:?}")
+    })?;
+    require_duration(&slowest_description, latency, MAX_LATENCY)
 }

@@ -569,9 +569,11 @@ pub enum Scenario {
     HangingLargeDownloads,
     /// A process whose large downloads hang from its start must not join.
     RestartWithHangingLargeDownloads,
-    /// Only uploads that are larger than any probe hang. It fails, since the probes succeed.
+    /// Only uploads that are larger than the first probes hang.
     HangAboveProbeSize,
-    /// 90% of one node's requests hang. It fails, since the few successes delay its replacement.
+    /// The same if they are less than twice as large.
+    HangJustAboveProbeSize,
+    /// 90% of one node's requests hang.
     HangOfMostRequests,
     /// One cell of the matrix of stores, kinds of requests, faults and kills.
     FaultMatrix,
@@ -1206,7 +1208,10 @@ impl Scenario {
             Self::RestartWithHangingLargeDownloads => {
                 failure_rule::run_hanging_large_downloads(true).await
             }
-            Self::HangAboveProbeSize => failure_rule::run_hang_above_probe_size().await,
+            Self::HangAboveProbeSize => failure_rule::run_hang_above_probe_size(6_000_000).await,
+            Self::HangJustAboveProbeSize => {
+                failure_rule::run_hang_above_probe_size(3_000_000).await
+            }
             Self::OneHangingProbe => failure_rule::run_one_hanging_probe().await,
             Self::LoadFarAboveLinkRate => failure_rule::run_load_far_above_link_rate().await,
             Self::OverloadOfNearlyFullLinks => {

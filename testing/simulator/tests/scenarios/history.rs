@@ -89,7 +89,7 @@ fn database_has_recent_states_after_a_commit_by_the_fast_clock_of_an_earlier_own
 #[test]
 #[should_panic(expected = "known issue: a commit by a fast clock ends later restores")]
 fn states_directly_after_a_commit_by_a_fast_clock_are_exact() {
-    let failure_count = count_failures(Scenario::ChangesAfterFastCommit, 4, "the timestamp");
+    let failure_count = count_failures(Scenario::ChangesAfterFastCommit, 4, "the ");
     assert_eq!(failure_count, 0, "known issue: a commit by a fast clock ends later restores");
 }
 

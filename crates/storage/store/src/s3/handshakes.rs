@@ -162,4 +162,23 @@ mod tests {
             end_times.into_iter().max().flatten().unwrap() < recovery_time + SLOW_HANDSHAKE_TIME
         );
     }
+
+    /// Requests wait in the same queue, and their hedges and timeouts cause further handshakes.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: the pools' smallest limits overload a small store")]
+    async fn three_nodes_keep_the_queue_of_a_small_store_short() {
+        let limits =
+            Vec::from_iter((0..42).map(|index| HandshakeLimit::new(&format!("{}", index / 14))));
+        let store_thread = tokio::sync::Mutex::new(());
+        let handshake = async || {
+            let start_time = Instant::now();
+            let _guard = store_thread.lock().await;
+            sleep(Duration::from_millis(12)).await;
+            start_time.elapsed()
+        };
+        let runs = limits.iter().flat_map(|limit| [limit; 10]);
+        let outputs = join_all(runs.map(|limit| limit.run_handshake(handshake(), pending()))).await;
+        let is_queue_short = outputs.into_iter().flatten().all(|time| time < SLOW_HANDSHAKE_TIME);
+        assert!(is_queue_short, "known issue: the pools' smallest limits overload a small store");
+    }
 }
