@@ -1,6 +1,6 @@
 # What the fixes after 0.5.0 cost
 
-Release builds of `542d0e42` (0.5.0) and of `9376d45e` alternated three times, without a warm-up, on an otherwise idle virtual machine with 32 cores (AMD EPYC). Later commits were not measured.
+Release builds of `542d0e42` (0.5.0) and of `9376d45e` alternated three times, without a warm-up, on an otherwise idle virtual machine with 32 cores (AMD EPYC). [A later build](#a-later-build) is at the end.
 These are short runs of young clusters. They compare the two builds, and are no evidence for the targets. Each build ran its own test store and generator, and each run had these cases in this order:
 
 ```sh
@@ -85,3 +85,24 @@ That case alone then alternated four times on a fresh machine of the same kind. 
 
 Here the median of CPU per request is 5% higher, with overlapping ranges, and the medians of both p99s differ by less than 1%. So the size of the CPU cost is uncertain, although `9376d45e` used more in six of the seven pairs.
 The additional store requests repeat: 1% in total, from about five more a second in the class `other`. They were not traced to a commit.
+
+## A later build
+
+`542d0e42` and `3028d00f` alternated three times on the same kind of machine, with four shortened cases in 440 s. Their flags were not kept.
+The host was not quiet: the virtual CPUs waited for 4, 34 and 122 s on `542d0e42`, and for 207, 134 and 107 s on `3028d00f`. The output's filter dropped the latencies of the first three cases, so **the young commit p99 and the takeover time were not compared.**
+No case had a violation, and requests failed only beside the kill.
+
+| | `542d0e42` | `3028d00f` |
+|---|---|---|
+| `standard`: node CPU per commit (µs) | 428, 419, 470 | 419, 443, 471 |
+| The same: store requests per commit | 0.367, 0.368, 0.367 | 0.372, 0.371, 0.374 |
+| `application`: node CPU (µs) | 2,059, 2,115, 2,058 | **2,438, 2,451, 2,262** |
+| A kill: failed commits through survivors | 0, 0, 0 | 0, 0, 0 |
+| The same: worst bystander p99 (ms) | 26, 27, 43 | 25, 26, 61 |
+| `full-cache-zones`, first minute: commit p99 (ms) | 72, 72, 72 | **61, 61, 61** |
+| The same, second minute | 74, 107, 75 | 72, 71, 72 |
+
+The application workload takes 10-19% more processor time. The cause was not examined.
+
+In the last case the data was 3.1 and then 4.0 times the cache, and 1.4% and then 5% of the requests waited for a page. [Six minutes](../docs/performance.md#a-full-cache) had 0.5% and 16 ms at 3.2 times.
+The shorter run has a smaller cache beside as many active databases, which may explain that. A regression is not excluded, since the longer case was not repeated.
