@@ -52,3 +52,7 @@ So only the owner's knowledge that history was lost can help, which a `repair` a
 The copy time shifts all generations, as a recovery does. So an intended move to another bucket invalidates libSQL's replicas too: a node cannot know that the original has not run since.
 
 A disk snapshot keeps the times, and a backup of 0.5.0 has recorded none. Server and replica then send what they would without a rollback, so `replica_gets_every_page_or_an_error_from_a_copy_that_no_time_exposes` is expected to fail.
+
+A tool that skips unchanged objects leaves `origin` alone, so the only evidence is the generation's marker. A node that stops between the two PUTs leaves none.
+That probably failed the test of such a backup once in four runs of CI, with 10 wrong replicas of 256. The test now takes a backup that has its marker, and `replica_gets_every_page_or_an_error_after_a_backup_without_its_marker_is_put_back` is expected to fail.
+No fix was tried. A missing marker cannot count as evidence, since a crash would then make the original a copy.

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use flotilla_format::keys::{GENERATION_MARKER_PREFIX, ORIGIN_TIME_KEY};
+use flotilla_format::keys::{
+    GENERATION_KEY, GENERATION_MARKER_PREFIX, ORIGIN_TIME_KEY, format_generation_marker_key,
+};
+use flotilla_format::{Generation, StoredFormat};
 use flotilla_testkit::{CacheState, Client, Cluster, ClusterConfig, Replica, SyncProtocol};
 use futures::future::join_all;
 
@@ -64,6 +67,8 @@ async fn repair_invalidates_the_positions_of_replicas() {
 enum CopyKind {
     OtherBucket,
     InPlace,
+    /// The same if the node has stopped between a generation and its marker, which records its modification time.
+    InPlaceWithoutMarker,
     /// No recorded modification time differs, as in a snapshot of the store's disks.
     WithoutEvidence,
 }
@@ -82,8 +87,20 @@ async fn count_wrong_replicas(kind: CopyKind) -> u32 {
         write_and_pull(&client, name, "copied").await
     }))
     .await;
-    assert!(node.terminate().await.unwrap().success());
-    let mut objects = read_objects(&original).await;
+    let (mut objects, marker_key) = loop {
+        assert!(node.terminate().await.unwrap().success());
+        let objects = read_objects(&original).await;
+        let generation = Generation::decode(&objects[GENERATION_KEY]).unwrap();
+        let marker_key = format_generation_marker_key(generation.number);
+        if objects.contains_key(&marker_key) {
+            break (objects, marker_key);
+        }
+        node.start(CacheState::Deleted).await.unwrap();
+        node.wait_until_healthy().await.unwrap();
+    };
+    if kind == CopyKind::InPlaceWithoutMarker {
+        objects.remove(&marker_key);
+    }
     if kind == CopyKind::WithoutEvidence {
         objects
             .retain(|key, _| key != ORIGIN_TIME_KEY && !key.starts_with(GENERATION_MARKER_PREFIX));
@@ -96,7 +113,7 @@ async fn count_wrong_replicas(kind: CopyKind) -> u32 {
     tokio::time::sleep(Duration::from_secs(1)).await;
     let copy =
         Harness::new(Cluster::start_store(ClusterConfig::new_small(BINARY, 0)).await.unwrap());
-    let node = if kind == CopyKind::InPlace {
+    let node = if matches!(kind, CopyKind::InPlace | CopyKind::InPlaceWithoutMarker) {
         assert!(node.terminate().await.unwrap().success());
         // As a tool that skips unchanged objects does.
         let latest = read_objects(&original).await;
@@ -140,4 +157,11 @@ async fn replica_gets_every_page_or_an_error_after_a_backup_is_put_back() {
 async fn replica_gets_every_page_or_an_error_from_a_copy_that_no_time_exposes() {
     let wrong_count = count_wrong_replicas(CopyKind::WithoutEvidence).await;
     assert!(wrong_count == 0, "known issue: libSQL replicas keep the pages of a lost history");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a backup without its marker is not recognized")]
+async fn replica_gets_every_page_or_an_error_after_a_backup_without_its_marker_is_put_back() {
+    let wrong_count = count_wrong_replicas(CopyKind::InPlaceWithoutMarker).await;
+    assert!(wrong_count == 0, "known issue: a backup without its marker is not recognized");
 }
