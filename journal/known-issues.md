@@ -28,6 +28,8 @@
 | A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](bugs/delete-at-the-size-limit.md), [burst-of-transactions.md](bugs/burst-of-transactions.md) |
 | A revoked token's cursors | [revoked-tokens-on-idle-sockets.md](bugs/revoked-tokens-on-idle-sockets.md) |
 
+An original of 0.5.0 needs `--adopt-archive` if its node's clock was 4 s behind at its creation, and the archive's has gained 5 s since. No fix was tried.
+
 One commit in a million once failed outside a kill, on three nodes with links of 60 MB/s. Its cause is unknown, and it has not been reproduced.
 
 If the first upgraded node has a wrong admin token, it encrypts the secret under that one. A node cannot know the token of the earlier release, so the changelog's first step requires the same token.
@@ -38,7 +40,6 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
-- An original of 0.5.0 needs `--adopt-archive` if its node's clock was 4 s behind at its creation, and the archive's has gained 5 s since. A tester repeated this, and it has no test.
 - An import of 5 MB on a node that is drained for hanging uploads takes 60 s.
 - The message that the previous log stores are no longer needed did not come in 1 of 42 runs. By reading, it is lost if the reporting node starts just after the last old log is collected.
 - A node whose downloads hang only above 2 MiB may be fenced after each join. A burst may fence a node whose link is much slower than its peers'.

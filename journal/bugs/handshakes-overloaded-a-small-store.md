@@ -15,7 +15,7 @@ A handshake gets its full timeout from its turn on, and one whose request has go
 | A strict limit on TLS alone, after the TCP handshake (`33d44a50`) | It had that very fault behind a proxy that accepts connections during an outage, as an independent model tester showed. After outages of 0.2-1 s, commits resumed 4 s late, and 4 of 10 fenced a healthy node. The waiters had connected during the outage, and were dead too |
 | That excess in each pool (`ce3aef29`) | Three nodes could send 168 a second. On a busy machine the mock served 115, and stayed overloaded in 4 of 4 runs |
 
-**Still open** for a store that serves about 80 handshakes a second (the mock with 8 ms): two for each of 42 pools already make a queue of a second. With 3 ms, commits resumed after 20 s, against 40 s with an excess in each pool (one run each).
+**Still open** for a store that serves about 80 handshakes a second (the mock with 8 ms): two for each of 42 pools already make a queue of a second. With 3 ms, commits resumed after 20 s, against 40 s with an excess in each pool (one run each). On a busy machine it did not settle in two runs, in which 11 of 17 commits succeeded.
 One limit for all pools of a server was not tried, since a burst of fetches would then delay the log. `three_nodes_keep_the_queue_of_a_small_store_short` is the expected failure, on a model of the store.
 
 **Tests.** `slow_store_gets_a_bounded_number_of_handshakes` was an expected failure. Also `limit_grows_on_a_fast_store_and_falls_on_a_slow_one` and `handshakes_that_have_died_in_an_outage_hardly_delay_later_ones`.

@@ -30,3 +30,8 @@ That record lowered `last_commit_at_ms`, and restores and recoveries then ignore
 Until another commit follows, a state lacks the wrong commit, as its time says, and seemingly also a restore after it, which gets a later time. That and a refusal are the smaller harm, so no clock overrules a recorded time. A next attempt needs evidence that the node's clock has jumped *forward*, from its monotonic clock.
 
 The expected failures are `database_has_recent_states_after_its_commit_by_a_fast_clock_has_expired` and the two tests after it.
+
+## Open: a fast store clock hides the reversal
+
+An independent model tester set the clocks of the node and the store 600 s ahead for one commit. A fork at a later time then had 1 row of 4, without an error, in 3 of 3 runs. Release 0.5.0 does the same, and a recovery refuses.
+By reading, `is_clock_behind` takes the store's last time as proof that the next commit's clock is slow, and records no reversal. Recording every reversal would turn that into a refusal. It was not tried, and has no test yet.

@@ -5,3 +5,4 @@
 - **Cause.** [The cascade](../turso-push.md#foreign-key-actions) assigned the step's argument, which the client logs unconverted.
 - **Fix.** The key is read from the parent after the step, so SQLite does the conversion.
 - **Test.** `push_cascades_the_key_that_the_parent_has_stored` failed before. It also has numeric parents, and two updates in one push.
+- **Still open,** without a test: the read uses `=`, so it misses a composite key with a `NULL`.

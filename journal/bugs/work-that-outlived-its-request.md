@@ -15,7 +15,7 @@ the nodes' threads, transfer slots and pools are idle. A route that it does not 
 On a saturated machine, threads and slots were free after 0.3-3.2 s, and once after 7.3 s. The test allows 30 s, so that it does not depend on speed.
 
 **A regression of the fix,** found by an independent model tester. At first every request outside a transaction was abandoned. The owner lets one that writes finish, so a slow batch with `BEGIN` left a transaction whose baton nobody had, and the next writer waited 5 s.
-`closed_socket_rolls_back_a_transaction_that_its_running_request_began` failed on that. A rollback by the owner would cover HTTP too. It was not tried, since an entry node may repeat an abandoned request.
+`closed_socket_rolls_back_a_transaction_that_its_running_request_began` failed on that. The search of the text misses a keyword with JSON escapes. A rollback by the owner would cover HTTP too. It was not tried, since an entry node may repeat an abandoned request.
 
 **Unchanged.** A write or a transaction whose client has left still gets its statement timeout, so that a repetition finds its result. The admin's exports, imports and copies end only with their client, their node or their timeout.
 A response that its client does not read stays in its pool until that client's timeout.
